@@ -294,6 +294,11 @@ public final class IcebergLake implements Lake {
         }
     }
 
+    /** About how much of the heap the cached versions take. */
+    public long cachedBytes() {
+        return versions.heapBytes();
+    }
+
     /** The metadata file under this key, as stored. */
     public CompletableFuture<byte[]> metadataJson(String metadataKey) {
         return versions.fetchJson(metadataKey);

@@ -136,15 +136,22 @@ final class LakeBenchmark {
 
     /** The warm cost of a commit's metadata, with and without partitions, at the first commit and at a later one. */
     private void commits() {
-        for (int earlier : new int[] {0, 0, 200}) {
+        for (int earlier : new int[] {0, 0, 1, 200, 205, 210}) {
             for (String[] partitionBy : new String[][] {{}, {"day(due_at)"}}) {
                 var table = new TestTable(EVENTS, partitionBy);
                 repeat(earlier, () -> commitAndMaintain(table, events(10)));
                 var merges = List.of(table.merge(0, 1, events(10)));
                 Runnable commit = () -> table.begin(new TableChange.Append(merges));
+                double micros = bestCpuMicros(() -> repeat(10_000, commit)) / 10_000;
+                table.changeOwner();
+                table.lake.prefetch(table.base);
                 System.out.printf(
-                        "partitioned by %s, after %d commits: %.0f us%n",
-                        List.of(partitionBy), earlier, bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
+                        "partitioned by %s, after %d commits: %.0f us, %,d B of metadata, %,d B in the cache%n",
+                        List.of(partitionBy),
+                        earlier,
+                        micros,
+                        table.store.objects.get(table.base.metadataKey()).length,
+                        table.lake.cachedBytes());
             }
         }
     }

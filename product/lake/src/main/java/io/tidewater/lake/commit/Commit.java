@@ -24,9 +24,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
+    private static final Contents NO_ROWS = new Contents("", new byte[0], List.of(), List.of());
+
     private final LakeStore store;
     private final VersionCache cache;
     private final int level;
@@ -84,52 +86,43 @@ public final class Commit {
                 String keyPrefix,
                 long nowMillis,
                 Function<Commit, Version> build) {
-            return contentsOf(parent)
-                    .thenApplyAsync(
-                            contents -> {
-                                var commit = new Commit(
-                                        this,
-                                        table,
-                                        contents.map(Contents::parseMetadata)
-                                                .map(metadata -> VersionNames.isBare(parent)
-                                                        ? metadata.withSchemasListedAgain()
-                                                        : metadata)
-                                                .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
-                                        contents.map(Contents::manifests).orElse(List.of()),
-                                        keyPrefix,
-                                        nowMillis);
-                                commit.deletes = contents.map(Contents::deletes).orElse(List.of());
-                                commit.obsolete.add(parent.metadataKey());
-                                commit.timeline = parent.numbered(commit.parent.lastSequenceNumber());
-                                Version child = build.apply(commit);
-                                cache.keepBriefly(parent.metadataKey());
-                                return child;
-                            },
-                            executor);
+            return withParent(parent, table, (metadata, contents) -> {
+                Metadata listed = VersionNames.isBare(parent) ? metadata.withSchemasListedAgain() : metadata;
+                var commit = new Commit(this, table, listed, contents.manifests(), keyPrefix, nowMillis);
+                commit.deletes = contents.deletes();
+                commit.obsolete.add(parent.metadataKey());
+                commit.timeline = parent.numbered(metadata.lastSequenceNumber());
+                Version child = build.apply(commit);
+                cache.keepBriefly(parent.metadataKey());
+                return child;
+            });
         }
 
         /** For what must be stored before a commit on this parent begins. */
         public CompletableFuture<Metadata> metadataOf(BaseTable parent, TableDefinition table) {
-            return contentsOf(parent)
-                    .thenApplyAsync(
-                            contents -> contents.map(Contents::parseMetadata)
-                                    .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
-                            executor);
+            return withParent(parent, table, (metadata, _) -> metadata);
         }
 
         /** A version without rows says nothing that the table's definition does not, so it is not worth a read. */
-        private CompletableFuture<Optional<Contents>> contentsOf(BaseTable parent) {
+        private <T> CompletableFuture<T> withParent(
+                BaseTable parent, TableDefinition table, BiFunction<Metadata, Contents, T> use) {
             return parent.manifestListKey() == null && !cache.holds(parent)
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : cache.fetch(parent).thenApply(Optional::of);
+                    ? CompletableFuture.supplyAsync(
+                            () -> use.apply(Metadata.blank(table.id(), specs.of(table)), NO_ROWS), executor)
+                    : cache.use(parent, contents -> use.apply(contents.parseMetadata(), contents));
         }
     }
 
     public int mergesSinceRewrite() {
-        return snapshots.reversed().stream()
-                .mapToInt(snapshot -> Summary.of(snapshot).addedMerges())
-                .takeWhile(merges -> merges > 0)
-                .sum();
+        int merges = 0;
+        for (int i = snapshots.size() - 1; i >= 0; i--) {
+            int added = Summary.of(snapshots.get(i)).addedMerges();
+            if (added == 0) {
+                break;
+            }
+            merges += added;
+        }
+        return merges;
     }
 
     public Metadata parent() {
@@ -210,9 +203,10 @@ public final class Commit {
     }
 
     private long swellingBytes() {
-        long rawBytes = manifests.stream()
-                .mapToLong(manifest -> RawBytes.in(manifest.path()))
-                .sum();
+        long rawBytes = 0;
+        for (Manifest manifest : manifests) {
+            rawBytes += RawBytes.in(manifest.path());
+        }
         return rawBytes > 0
                         && RawBytes.swell(
                                 rawBytes,

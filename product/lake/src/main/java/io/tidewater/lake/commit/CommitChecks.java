@@ -1,5 +1,8 @@
 package io.tidewater.lake.commit;
 
+import static com.fasterxml.jackson.core.StreamReadConstraints.DEFAULT_MAX_NAME_LEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -7,6 +10,7 @@ import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.LakeStore;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,18 +42,22 @@ public final class CommitChecks {
                 throw refusal(table, "it lists " + manifest.path() + " twice");
             }
         }
-        if (summary.replacedKeys().stream().anyMatch(listed::contains)) {
+        if (!Collections.disjoint(listed, summary.replacedKeys())) {
             throw refusal(table, "it lists a manifest that would be deleted when its parent expires");
         }
         requireShort(table, summary.entries());
     }
 
-    /** The metadata as it is stored, once that has been read back. */
+    /** The metadata as it is stored, once that has been read back. Text that was copied from the parent is not parsed again. */
     public static byte[] readableJson(TableName table, Metadata metadata) {
         requireShort(table, metadata.properties());
         byte[] json = metadata.toJson();
         try {
-            Metadata.parse("it", json);
+            if (metadata.hasStoredShape()) {
+                Metadata.parseLazily("it", json);
+            } else {
+                Metadata.parse("it", json);
+            }
         } catch (TidewaterException e) {
             throw refusal(table, "its metadata cannot be read back: " + e.getCause());
         }
@@ -73,14 +81,21 @@ public final class CommitChecks {
 
     private static void requireShort(TableName table, Map<String, String> values) {
         values.forEach((name, value) -> {
-            if (value.length() > Metadata.LONGEST_STRING) {
-                throw refusal(table, "its " + name + " has more characters than readers take");
+            if (value.length() > Metadata.LONGEST_STRING || name.getBytes(UTF_8).length > DEFAULT_MAX_NAME_LEN) {
+                throw refusal(
+                        table,
+                        "its " + name.substring(0, Math.min(100, name.length()))
+                                + " has more characters than readers take");
             }
         });
     }
 
     private static long sum(List<Manifest> manifests, ToLongFunction<Manifest> count) {
-        return manifests.stream().mapToLong(count).sum();
+        long sum = 0;
+        for (Manifest manifest : manifests) {
+            sum += count.applyAsLong(manifest);
+        }
+        return sum;
     }
 
     private static TidewaterException refusal(TableName table, String reason) {

@@ -9,12 +9,14 @@ import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.object.LakeStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What a commit needs of its parent, by metadata key. A key only ever has one content, so nothing here goes stale,
@@ -32,32 +34,27 @@ public final class VersionCache {
 
     private final LakeStore store;
     private final Executor executor;
-    private final Cache<String, Contents> cache;
+    private final Cache<String, PackedVersion> cache;
     private final Map<String, CompletableFuture<Contents>> loading = new ConcurrentHashMap<>();
 
     /** The metadata stays as bytes: parsed, it takes several times the heap, and the catalog wants the bytes. */
     public record Contents(String metadataKey, byte[] json, List<Manifest> manifests, List<Manifest> deletes) {
         /** Parts a manifest list into the manifests of data files, and those of delete files. */
         public static Contents of(String metadataKey, byte[] json, List<Manifest> listed) {
-            Map<Boolean, List<Manifest>> parts = listed.stream()
-                    .collect(Collectors.partitioningBy(
-                            manifest -> manifest.is(Manifest.Kind.DELETES), Collectors.toUnmodifiableList()));
-            return new Contents(
-                    metadataKey, json, parts.getOrDefault(false, List.of()), parts.getOrDefault(true, List.of()));
+            var manifests = new ArrayList<Manifest>(listed.size());
+            var deletes = new ArrayList<Manifest>();
+            listed.forEach(manifest -> (manifest.is(Manifest.Kind.DELETES) ? deletes : manifests).add(manifest));
+            return new Contents(metadataKey, json, List.copyOf(manifests), List.copyOf(deletes));
+        }
+
+        List<Manifest> listed() {
+            return deletes.isEmpty()
+                    ? manifests
+                    : Stream.concat(manifests.stream(), deletes.stream()).toList();
         }
 
         public Metadata parseMetadata() {
-            return Metadata.parse(metadataKey, json);
-        }
-
-        private int heapBytes() {
-            int bytes = 400 + json.length;
-            for (Manifest manifest : manifests) {
-                bytes += 200
-                        + manifest.path().length()
-                        + 200 * manifest.partitions().size();
-            }
-            return bytes;
+            return Metadata.parseLazily(metadataKey, json);
         }
     }
 
@@ -67,9 +64,22 @@ public final class VersionCache {
         this.cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(maxBytes)
-                .weigher((String _, Contents contents) -> contents.heapBytes())
-                .expireAfter(Expiry.writing((String _, Contents _) -> KEEP))
+                .weigher((String _, PackedVersion version) -> version.heapBytes())
+                .expireAfter(Expiry.writing((String _, PackedVersion _) -> KEEP))
                 .build();
+    }
+
+    /** The same as {@link #fetch}, but a version that is here is unpacked on the executor, where {@code use} runs too. */
+    <T> CompletableFuture<T> use(BaseTable base, Function<Contents, T> use) {
+        PackedVersion cached = cache.getIfPresent(base.metadataKey());
+        return cached == null
+                ? fetch(base).thenApplyAsync(use, executor)
+                : CompletableFuture.supplyAsync(() -> use.apply(cached.contents()), executor);
+    }
+
+    /** About how much of the heap the versions take. */
+    public long heapBytes() {
+        return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
     }
 
     boolean holds(BaseTable base) {
@@ -85,9 +95,9 @@ public final class VersionCache {
     /** Callers that miss at the same time, such as a prefetch and its commit, share one read. */
     public CompletableFuture<Contents> fetch(BaseTable base) {
         String key = base.metadataKey();
-        Contents cached = cache.getIfPresent(key);
+        PackedVersion cached = cache.getIfPresent(key);
         if (cached != null) {
-            return CompletableFuture.completedFuture(cached);
+            return CompletableFuture.completedFuture(cached.contents());
         }
         CompletableFuture<Contents> load = loading.computeIfAbsent(key, _ -> load(base));
         return load.whenComplete((_, _) -> loading.remove(key, load));
@@ -109,12 +119,12 @@ public final class VersionCache {
     }
 
     public CompletableFuture<byte[]> fetchJson(String metadataKey) {
-        Contents cached = cache.getIfPresent(metadataKey);
+        PackedVersion cached = cache.getIfPresent(metadataKey);
         return cached == null ? store.fetch(metadataKey) : CompletableFuture.completedFuture(cached.json());
     }
 
     void add(Contents contents) {
-        cache.put(contents.metadataKey(), contents);
+        cache.put(contents.metadataKey(), PackedVersion.of(contents));
     }
 
     void keepBriefly(String metadataKey) {

@@ -37,11 +37,14 @@ public final class DisputedPartitions {
      */
     public static boolean takes(PartitionSpec spec, String location, StructLike partition) {
         boolean inherited = FileSchemas.idIn(location) == FileSchemas.UNNAMED;
-        return IntStream.range(0, partition.size()).anyMatch(i -> {
+        for (int i = 0; i < partition.size(); i++) {
             Object value = partition.get(i, Object.class);
-            return value == null
-                    || (inherited && isPlaceOfDisputed(spec, spec.fields().get(i), value));
-        });
+            if (value == null
+                    || (inherited && isPlaceOfDisputed(spec, spec.fields().get(i), value))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether the transform gives this for any disputed value. A {@code long} column may have been an {@code int}. */
@@ -86,7 +89,12 @@ public final class DisputedPartitions {
 
     /** Only earlier releases listed such files under their partitions. */
     public static boolean listsNull(ManifestFile manifest) {
-        return manifest.partitions().stream().anyMatch(PartitionFieldSummary::containsNull);
+        for (PartitionFieldSummary range : manifest.partitions()) {
+            if (range.containsNull()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Tests a column's value and what the field's transform made of it. */

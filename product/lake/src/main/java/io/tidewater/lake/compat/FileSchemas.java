@@ -4,6 +4,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.object.NameMarks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,8 +13,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -24,12 +23,10 @@ import java.util.stream.Stream;
  */
 public final class FileSchemas {
     /** The schema id of a file from a release that did not name it. */
-    public static final int UNNAMED = -1;
+    public static final int UNNAMED = NameMarks.NONE;
 
     /** What a column takes in a footer for each row group, apart from its path. */
     private static final int CHUNK_BYTES = 64;
-
-    private static final Pattern IN_NAME = Pattern.compile("-s(\\d{1,9})-\\p{XDigit}{8}\\.[a-z.]+$");
 
     /**
      * How maintenance stores some rows.
@@ -74,8 +71,7 @@ public final class FileSchemas {
     }
 
     public static int idIn(String location) {
-        Matcher named = IN_NAME.matcher(location).region(location.lastIndexOf('/') + 1, location.length());
-        return named.find() ? Integer.parseInt(named.group(1)) : UNNAMED;
+        return NameMarks.last(location, "-s", NameMarks.endOfStem(location));
     }
 
     public static OptionalInt oldestOf(Stream<String> locations) {
@@ -219,16 +215,22 @@ public final class FileSchemas {
      * of release 0.1 also have required fields in optional structs.
      */
     public static boolean wereMiswritten(List<Field> fields) {
-        return fields.stream()
-                .anyMatch(field -> field.name().contains(".")
-                        || switch (field.type().kind()) {
-                            case FLOAT, DOUBLE, UUID -> true;
-                            case STRUCT ->
-                                wereMiswritten(field.type().children())
-                                        || (!field.required()
-                                                && field.type().children().stream()
-                                                        .anyMatch(Field::required));
-                            default -> false;
-                        });
+        for (Field field : fields) {
+            if (field.name().contains(".") || hadMiswrittenType(field)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hadMiswrittenType(Field field) {
+        return switch (field.type().kind()) {
+            case FLOAT, DOUBLE, UUID -> true;
+            case STRUCT ->
+                wereMiswritten(field.type().children())
+                        || (!field.required()
+                                && field.type().children().stream().anyMatch(Field::required));
+            default -> false;
+        };
     }
 }

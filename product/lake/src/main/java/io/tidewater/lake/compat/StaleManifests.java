@@ -1,16 +1,13 @@
 package io.tidewater.lake.compat;
 
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.object.NameMarks;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.ManifestFile;
 
 /** The manifests that stock readers misread, or whose files they do. Pure. */
 public final class StaleManifests {
-    private static final Pattern SCHEMA_IN_NAME =
-            Pattern.compile("[mu](\\d{1,9})(?:-s\\d+)?-\\p{XDigit}{8}\\.[a-z]+\\.avro$");
-
     private StaleManifests() {}
 
     /**
@@ -34,18 +31,27 @@ public final class StaleManifests {
     /** The schema that it was written in, which its name says so that maintenance need not read it. */
     private static int schemaIdOf(ManifestFile manifest) {
         String path = manifest.path();
-        Matcher named = SCHEMA_IN_NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
-        return named.find() ? Integer.parseInt(named.group(1)) : FileSchemas.UNNAMED;
+        int end = NameMarks.endOfStem(path);
+        int filesSchema = NameMarks.startOfLast(path, "-s", end);
+        end = filesSchema == NameMarks.NONE ? end : filesSchema;
+        return Math.max(NameMarks.last(path, "m", end), NameMarks.last(path, "u", end));
     }
 
     /** A manifest lists bounds as the schema that it was written in needs them, which will not do once a column is widened. */
     public static <M extends ManifestFile> List<M> among(List<M> manifests, TableDefinition table) {
         int widened = FieldChange.lastIn(table, FieldChange::isWidening);
-        // A manifest that names no schema may lack a decimal's bounds, or list a partition that wrapped round.
-        int needed = widened > 0 || hasDecimals(table) || isTruncated(table) ? widened : FileSchemas.UNNAMED;
-        return manifests.stream()
-                .filter(manifest -> schemaIdOf(manifest) < needed || DisputedPartitions.listsNull(manifest))
-                .toList();
+        var stale = new ArrayList<M>();
+        for (M manifest : manifests) {
+            int own = schemaIdOf(manifest);
+            // A manifest that names no schema may lack a decimal's bounds, or list a partition that wrapped round.
+            boolean early = own == FileSchemas.UNNAMED
+                    ? widened > 0 || hasDecimals(table) || isTruncated(table)
+                    : own < widened;
+            if (early || DisputedPartitions.listsNull(manifest)) {
+                stale.add(manifest);
+            }
+        }
+        return stale;
     }
 
     public static <M extends ManifestFile> List<M> withOutdatedFiles(List<M> manifests, TableDefinition table) {
@@ -53,9 +59,9 @@ public final class StaleManifests {
     }
 
     private static <M extends ManifestFile> List<M> withFilesBefore(int schemaId, List<M> manifests) {
-        return manifests.stream()
-                .filter(manifest -> FileSchemas.idIn(manifest.path()) < schemaId)
-                .toList();
+        var older = new ArrayList<>(manifests);
+        older.removeIf(manifest -> FileSchemas.idIn(manifest.path()) >= schemaId);
+        return older;
     }
 
     /** Whether a version from an earlier release may have either kind. It takes one look at each column. */

@@ -73,11 +73,11 @@ public final class History {
 
     /** Whether these snapshots, which every commit writes again, name so many replaced keys that they should go to a segment now. */
     public static boolean isBulky(List<Snapshot> line) {
-        return line.stream()
-                        .limit(Math.max(0, line.size() - LEFT_IN_FILE))
-                        .mapToLong(snapshot -> Summary.of(snapshot).replacedCharacters())
-                        .sum()
-                > BULKY_CHARACTERS;
+        long characters = 0;
+        for (int i = 0; i < line.size() - LEFT_IN_FILE; i++) {
+            characters += Summary.of(line.get(i)).replacedCharacters();
+        }
+        return characters > BULKY_CHARACTERS;
     }
 
     public Duration purgeDelay() {
@@ -221,12 +221,12 @@ public final class History {
     }
 
     private static long firstAppendAt(List<Snapshot> line, int from) {
-        return line.stream()
-                .skip(from)
-                .filter(later -> Summary.of(later).isAppend())
-                .mapToLong(Snapshot::timestampMs)
-                .findFirst()
-                .orElse(NOT_YET);
+        for (int i = from; i < line.size(); i++) {
+            if (Summary.of(line.get(i)).isAppend()) {
+                return line.get(i).timestampMs();
+            }
+        }
+        return NOT_YET;
     }
 
     private static int count(List<SegmentRef> segments) {

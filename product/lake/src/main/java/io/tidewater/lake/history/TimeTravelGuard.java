@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,15 +44,17 @@ public record TimeTravelGuard(boolean active, Set<Integer> ambiguousSchemas) {
 
     /** The snapshots as a metadata file lists them. Any reader may open that file, so older ones of both kinds are withheld. */
     public static List<Snapshot> storedSnapshotsOf(Metadata table) {
-        int oldest =
-                table.snapshots().stream().mapToInt(Snapshot::schemaId).min().orElse(table.currentSchemaId());
+        int oldest = table.currentSchemaId();
+        for (Snapshot snapshot : table.snapshots()) {
+            oldest = Math.min(oldest, snapshot.schemaId());
+        }
         TimeTravelGuard guard =
                 oldest == table.currentSchemaId() ? new TimeTravelGuard(true, Set.of()) : fromSchema(oldest, table);
-        return table.snapshots().stream()
-                .map(snapshot -> snapshot.snapshotId() != table.currentSnapshotId() && guard.refuses(snapshot)
-                        ? snapshot.withheld()
-                        : snapshot)
-                .toList();
+        var stored = new ArrayList<>(table.snapshots());
+        stored.replaceAll(snapshot -> snapshot.snapshotId() != table.currentSnapshotId() && guard.refuses(snapshot)
+                ? snapshot.withheld()
+                : snapshot);
+        return stored;
     }
 
     private static TimeTravelGuard fromSchema(int oldest, Metadata table) {

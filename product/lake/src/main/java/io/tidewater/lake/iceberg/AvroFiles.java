@@ -55,6 +55,21 @@ public final class AvroFiles {
         }
     }
 
+    /** Reads rows of this schema that have no file round them, from {@code from} to the array's end. */
+    static <T> List<T> readRows(String schema, byte[] bytes, int from, Function<GenericRecord, T> convert) {
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, from, bytes.length - from, null);
+        DatumReader<GenericRecord> reader = READERS.get(schema);
+        var rows = new ArrayList<T>();
+        try {
+            while (!in.isEnd()) {
+                rows.add(convert.apply(reader.read(null, in)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return rows;
+    }
+
     /** The file with the same header, and those of its rows for which {@code change}, which may change them, says true. */
     public static byte[] edit(byte[] file, Predicate<GenericRecord> change) {
         var block = new ByteArrayOutputStream(file.length);

@@ -1,5 +1,6 @@
 package io.tidewater.lake.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.io.BinaryData;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
@@ -28,7 +30,14 @@ import org.jspecify.annotations.Nullable;
  * schema afresh for every file, and the schema is most of a small one. Thread-safe.
  */
 final class AvroFormat {
+    private static final EncoderFactory ENCODERS = new EncoderFactory().configureBufferSize(512);
+
     private final String schemaJson;
+
+    /** The entries that every file's header has, encoded. */
+    private final byte[] usualHeader;
+
+    private final int usualEntries;
     private final DatumWriter<StructLike> rowWriter;
 
     record Row(@Nullable Object[] values) implements StructLike {
@@ -48,10 +57,20 @@ final class AvroFormat {
         }
     }
 
-    AvroFormat(String name, StructType type) {
+    /** @param properties those that every file has in its header */
+    AvroFormat(String name, StructType type, Map<String, String> properties) {
         Schema schema = AvroSchemaUtil.convert(type, name);
         schemaJson = withEachDecimalDefined(schema, new HashMap<>()).toString();
         rowWriter = InternalWriter.create(schema);
+        var header = new TreeMap<>(properties);
+        header.put("format-version", "2");
+        header.put(DataFileConstants.SCHEMA, schemaJson);
+        // PyIceberg takes a file that names no codec to be gzipped.
+        header.put(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC);
+        var entries = new ByteArrayOutputStream();
+        header.forEach((key, value) -> putEntry(entries, key, value));
+        usualHeader = entries.toByteArray();
+        usualEntries = header.size();
     }
 
     /** Avro prints only the name of a type that it has printed before, and PyIceberg cannot look a name up. */
@@ -92,48 +111,61 @@ final class AvroFormat {
         return new Row(values);
     }
 
-    byte[] write(Map<String, String> properties, Iterator<Row> rows) {
-        var header = new TreeMap<>(properties);
-        header.put("format-version", "2");
-        header.put(DataFileConstants.SCHEMA, schemaJson);
-        // PyIceberg takes a file that names no codec to be gzipped.
-        header.put(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC);
-        var file = new ByteArrayOutputStream(4096);
-        Encoder out = EncoderFactory.get().directBinaryEncoder(file, null);
-        try {
-            var block = new ByteArrayOutputStream(1024);
-            long count = encode(rows, block);
-            // Avro asks for a random marker, so that the rows cannot contain it. A hash does that, and repeats.
-            byte[] syncMarker = UUIDUtil.convert(UUID.nameUUIDFromBytes(block.toByteArray()));
-            out.writeFixed(DataFileConstants.MAGIC);
-            out.writeMapStart();
-            out.setItemCount(header.size());
-            for (var entry : header.entrySet()) {
-                out.writeString(entry.getKey());
-                out.writeString(entry.getValue());
-            }
-            out.writeMapEnd();
-            out.writeFixed(syncMarker);
-            if (count > 0) {
-                out.writeLong(count);
-                out.writeLong(block.size());
-                block.writeTo(file);
-                out.writeFixed(syncMarker);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** @param properties names and values by turns, for this file's header alone */
+    byte[] write(Iterator<Row> rows, String... properties) {
+        var block = new ByteArrayOutputStream(1024);
+        long count = encode(rows, block);
+        byte[] encoded = block.toByteArray();
+        // Avro asks for a random marker, so that the rows cannot contain it. A hash does that, and repeats.
+        byte[] syncMarker = UUIDUtil.convert(UUID.nameUUIDFromBytes(encoded));
+        var file = new ByteArrayOutputStream(usualHeader.length + encoded.length + 256);
+        file.writeBytes(DataFileConstants.MAGIC);
+        putLong(file, usualEntries + properties.length / 2L);
+        file.writeBytes(usualHeader);
+        for (int i = 0; i < properties.length; i += 2) {
+            putEntry(file, properties[i], properties[i + 1]);
+        }
+        putLong(file, 0);
+        file.writeBytes(syncMarker);
+        if (count > 0) {
+            putLong(file, count);
+            putBytes(file, encoded);
+            file.writeBytes(syncMarker);
         }
         return file.toByteArray();
     }
 
-    /** Returns how many rows there were. */
-    private long encode(Iterator<Row> rows, OutputStream block) throws IOException {
-        Encoder out = EncoderFactory.get().binaryEncoder(block, null);
+    /** Writes the rows with no file round them, and returns how many there were. */
+    long encode(Iterator<Row> rows, OutputStream block) {
+        Encoder out = ENCODERS.binaryEncoder(block, null);
         long count = 0;
-        for (; rows.hasNext(); count++) {
-            rowWriter.write(rows.next(), out);
+        try {
+            for (; rows.hasNext(); count++) {
+                rowWriter.write(rows.next(), out);
+            }
+            out.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        out.flush();
         return count;
+    }
+
+    String schemaJson() {
+        return schemaJson;
+    }
+
+    private static void putEntry(ByteArrayOutputStream out, String name, String value) {
+        putBytes(out, name.getBytes(UTF_8));
+        putBytes(out, value.getBytes(UTF_8));
+    }
+
+    private static void putBytes(ByteArrayOutputStream out, byte[] bytes) {
+        putLong(out, bytes.length);
+        out.writeBytes(bytes);
+    }
+
+    private static void putLong(ByteArrayOutputStream out, long value) {
+        var digits = new byte[10];
+        out.write(digits, 0, BinaryData.encodeLong(value, digits, 0));
     }
 }

@@ -23,7 +23,6 @@ import org.apache.iceberg.types.Types.StructType;
 final class ManifestFormat {
     private final Schema schema;
     private final AvroFormat avro;
-    private final Map<String, String> header;
 
     ManifestFormat(PartitionSpec spec) {
         this(spec, "data");
@@ -56,8 +55,12 @@ final class ManifestFormat {
                         optional(1, "snapshot_id", LongType.get()),
                         optional(3, "sequence_number", LongType.get()),
                         optional(4, "file_sequence_number", LongType.get()),
-                        required(2, "data_file", file)));
-        header = Map.of(
+                        required(2, "data_file", file)),
+                headerOf(spec, content));
+    }
+
+    private static Map<String, String> headerOf(PartitionSpec spec, String content) {
+        return Map.of(
                 "schema", SchemaParser.toJson(spec.schema()),
                 "schema-id", Integer.toString(spec.schema().schemaId()),
                 "partition-spec",
@@ -69,7 +72,7 @@ final class ManifestFormat {
     }
 
     byte[] write(Iterator<ManifestEntry> entries) {
-        return avro.write(header, Iterators.map(entries, this::toRow));
+        return avro.write(Iterators.map(entries, this::toRow));
     }
 
     private AvroFormat.Row toRow(ManifestEntry entry) {

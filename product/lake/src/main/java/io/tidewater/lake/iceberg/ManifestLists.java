@@ -1,6 +1,9 @@
 package io.tidewater.lake.iceberg;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.generic.GenericRecord;
@@ -27,17 +30,39 @@ public final class ManifestLists {
                     ManifestFile.ADDED_ROWS_COUNT.asRequired(),
                     ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
                     ManifestFile.DELETED_ROWS_COUNT.asRequired(),
-                    ManifestFile.PARTITION_SUMMARIES));
+                    ManifestFile.PARTITION_SUMMARIES),
+            Map.of());
 
     private ManifestLists() {}
 
     public static byte[] write(
             long snapshotId, @Nullable Long parentId, long sequenceNumber, List<Manifest> manifests) {
-        var header = Map.of(
-                "snapshot-id", Long.toString(snapshotId),
-                "parent-snapshot-id", String.valueOf(parentId),
-                "sequence-number", Long.toString(sequenceNumber));
-        return AVRO.write(header, manifests.stream().map(ManifestLists::toRow).iterator());
+        return AVRO.write(
+                rowsOf(manifests),
+                "snapshot-id",
+                Long.toString(snapshotId),
+                "parent-snapshot-id",
+                String.valueOf(parentId),
+                "sequence-number",
+                Long.toString(sequenceNumber));
+    }
+
+    /** A list's rows without its header, to be kept in memory. */
+    public static byte[] toRows(List<Manifest> manifests) {
+        var rows = new ByteArrayOutputStream(256 * manifests.size());
+        AVRO.encode(rowsOf(manifests), rows);
+        return rows.toByteArray();
+    }
+
+    /** Reads what {@link #toRows} gave, which lies between {@code from} and the array's end. */
+    public static List<Manifest> fromRows(byte[] bytes, int from) {
+        return AvroFiles.readRows(AVRO.schemaJson(), bytes, from, ManifestLists::fromRecord);
+    }
+
+    private static Iterator<AvroFormat.Row> rowsOf(List<Manifest> manifests) {
+        var rows = new ArrayList<AvroFormat.Row>(manifests.size());
+        manifests.forEach(manifest -> rows.add(toRow(manifest)));
+        return rows.iterator();
     }
 
     public static List<Manifest> read(byte[] file) {
@@ -45,6 +70,11 @@ public final class ManifestLists {
     }
 
     private static AvroFormat.Row toRow(Manifest manifest) {
+        var ranges = new ArrayList<AvroFormat.Row>();
+        for (PartitionFieldSummary range : manifest.partitions()) {
+            ranges.add(
+                    AvroFormat.row(range.containsNull(), range.containsNaN(), range.lowerBound(), range.upperBound()));
+        }
         return AvroFormat.row(
                 manifest.path(),
                 manifest.length(),
@@ -59,10 +89,7 @@ public final class ManifestLists {
                 manifest.addedRowsCount(),
                 manifest.existingRowsCount(),
                 manifest.deletedRowsCount(),
-                manifest.partitions().stream()
-                        .map(range -> AvroFormat.row(
-                                range.containsNull(), range.containsNaN(), range.lowerBound(), range.upperBound()))
-                        .toList());
+                ranges);
     }
 
     private static Manifest fromRecord(GenericRecord entry) {

@@ -14,10 +14,10 @@ import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -74,21 +74,26 @@ public final class Manifests {
     /** The manifests that add these files in that snapshot: one for each partition spec. */
     public List<Written> writeFresh(
             TableSpecs specs, List<io.tidewater.api.table.DataFile> files, long snapshotId, String keyPrefix) {
+        var bySpec = new TreeMap<Integer, List<io.tidewater.api.table.DataFile>>();
+        for (var file : files) {
+            bySpec.computeIfAbsent(FileDetails.specId(specs, file), _ -> new ArrayList<>())
+                    .add(file);
+        }
         var written = new ArrayList<Written>();
-        files.stream()
-                .collect(Collectors.groupingBy(file -> FileDetails.specId(specs, file)))
-                .forEach((specId, some) -> written.add(write(
-                        specs.byId(specId),
-                        Iterators.map(
-                                describe(specs, some).iterator(), file -> ManifestEntry.appended(file, snapshotId)),
-                        Manifest.Kind.FRESH,
-                        FileSchemas.oldestOf(some.stream().map(io.tidewater.api.table.DataFile::key))
-                                .orElseThrow(),
-                        RawBytes.prefixed(
-                                keyPrefix,
-                                some.stream()
-                                        .mapToLong(file -> RawBytes.in(file.key()))
-                                        .sum()))));
+        bySpec.forEach((specId, some) -> {
+            int oldestSchema = Integer.MAX_VALUE;
+            long rawBytes = 0;
+            for (var file : some) {
+                oldestSchema = Math.min(oldestSchema, FileSchemas.idIn(file.key()));
+                rawBytes += RawBytes.in(file.key());
+            }
+            written.add(write(
+                    specs.byId(specId),
+                    Iterators.map(some.iterator(), file -> ManifestEntry.appended(describe(specs, file), snapshotId)),
+                    Manifest.Kind.FRESH,
+                    oldestSchema,
+                    RawBytes.prefixed(keyPrefix, rawBytes)));
+        });
         return written;
     }
 
@@ -103,67 +108,30 @@ public final class Manifests {
             Manifest.Kind kind,
             int fileSchemaId,
             String keyPrefix) {
-        var entries = new ArrayList<ManifestEntry>();
-        Iterator<ManifestEntry> noted = Iterators.map(source, entry -> {
-            entries.add(entry.withoutStatistics());
-            return entry;
-        });
+        var tally = new ManifestTally();
         byte[] bytes = (kind == Manifest.Kind.DELETES ? deleteFormats : formats)
                 .get(spec)
-                .write(noted);
-        int[] orders = entries.stream()
-                .filter(entry -> entry.status() != Status.DELETED)
-                .mapToInt(entry -> SortMarks.in(entry.file().location()))
-                .distinct()
-                .toArray();
+                .write(Iterators.map(source, tally::count));
         Upload upload = CheckedKeys.name(
                 FileSchemas.named(
                         keyPrefix
-                                + (orders.length == 1 && orders[0] != 0 ? SortMarks.of(orders[0]) + "-" : "")
+                                + (tally.commonOrder() != 0 ? SortMarks.of(tally.commonOrder()) + "-" : "")
                                 + (spec.specId() > DisputedPartitions.SPEC_ID ? "m" + spec.specId() : "")
                                 + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
                                 + spec.schema().schemaId(),
                         fileSchemaId),
                 kind.extension,
                 bytes);
-        LongSummaryStatistics added = rowCounts(entries, Status.ADDED);
-        LongSummaryStatistics existing = rowCounts(entries, Status.EXISTING);
-        LongSummaryStatistics deleted = rowCounts(entries, Status.DELETED);
-        long oldestSequence = entries.stream()
-                .filter(entry -> entry.status() != Status.DELETED)
-                .map(ManifestEntry::dataSequenceNumber)
-                .filter(Objects::nonNull)
-                .min(Long::compare)
-                .orElse(Manifest.UNASSIGNED);
-        var manifest = new Manifest(
-                store.locationOf(upload.key()),
-                upload.bytes().length,
-                spec.specId(),
-                Manifest.UNASSIGNED,
-                oldestSequence,
-                Manifest.UNASSIGNED,
-                (int) added.getCount(),
-                (int) existing.getCount(),
-                (int) deleted.getCount(),
-                added.getSum(),
-                existing.getSum(),
-                deleted.getSum(),
-                PartitionRange.of(
-                        spec, entries.stream().map(ManifestEntry::file).toList()));
-        return new Written(manifest, upload);
-    }
-
-    private static LongSummaryStatistics rowCounts(List<ManifestEntry> entries, Status status) {
-        return entries.stream()
-                .filter(entry -> entry.status() == status)
-                .mapToLong(entry -> entry.file().recordCount())
-                .summaryStatistics();
+        return new Written(tally.toManifest(store.locationOf(upload.key()), bytes.length, spec), upload);
     }
 
     /** Data files that no manifest lists yet, as a manifest would. */
     public Entries describe(TableSpecs specs, List<io.tidewater.api.table.DataFile> files) {
-        return () ->
-                Iterators.map(files.iterator(), file -> FileDetails.decode(specs, file, store.locationOf(file.key())));
+        return () -> Iterators.map(files.iterator(), file -> describe(specs, file));
+    }
+
+    private DataFile describe(TableSpecs specs, io.tidewater.api.table.DataFile file) {
+        return FileDetails.decode(specs, file, store.locationOf(file.key()));
     }
 
     /** The live files of all these manifests, in order. */

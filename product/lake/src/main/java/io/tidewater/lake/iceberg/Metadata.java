@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -115,17 +116,29 @@ public record Metadata(
      * file that this one replaces is deleted after the retention period, however long this one stays current.
      */
     public Metadata next(TableDefinition table, List<Snapshot> retained, List<Manifest> manifests, long timestampMs) {
-        var allSchemas = new ArrayList<>(schemas);
+        var addedSchemas = new ArrayList<JsonNode>();
         int highestColumnId = lastColumnId;
-        for (int id = schemas.size(); id <= table.schemaId(); id++) {
+        for (int id = countOf(schemas); id <= table.schemaId(); id++) {
             var schema = IcebergSchemas.convert(id, table.schemas().get(id));
-            allSchemas.add(tree(SchemaParser.toJson(schema)));
+            addedSchemas.add(tree(SchemaParser.toJson(schema)));
             highestColumnId = Math.max(highestColumnId, schema.highestFieldId());
         }
-        var log = retained.stream().map(Snapshot::logEntry).toList();
-        var specs = new ArrayList<>(partitionSpecs);
+        var log = new ArrayList<LogEntry>(retained.size());
+        retained.forEach(snapshot -> log.add(snapshot.logEntry()));
+        return with(
+                followedBy(schemas, addedSchemas),
+                followedBy(partitionSpecs, specsGained(table, manifests)),
+                ordersOf(table.rules().sorting()),
+                highestColumnId,
+                retained,
+                log,
+                timestampMs);
+    }
+
+    private List<JsonNode> specsGained(TableDefinition table, List<Manifest> manifests) {
+        var specs = new ArrayList<JsonNode>();
         if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == DisputedPartitions.SPEC_ID)
-                && specs.stream().noneMatch(spec -> idOf(spec) == DisputedPartitions.SPEC_ID)) {
+                && partitionSpecs.stream().noneMatch(spec -> idOf(spec) == DisputedPartitions.SPEC_ID)) {
             specs.add(tree(PartitionSpecParser.toJson(
                     DisputedPartitions.specIn(PartitionSpec.unpartitioned().schema()))));
         }
@@ -134,7 +147,24 @@ public record Metadata(
                     .filter(spec -> spec.specId() > defaultSpecId)
                     .forEach(spec -> specs.add(tree(PartitionSpecParser.toJson(spec))));
         }
-        return with(allSchemas, specs, ordersOf(table.rules().sorting()), highestColumnId, retained, log, timestampMs);
+        return specs;
+    }
+
+    /** With nothing to add, it is the same list, so that stored text stays unparsed. */
+    private static List<JsonNode> followedBy(List<JsonNode> listed, List<JsonNode> added) {
+        return added.isEmpty()
+                ? listed
+                : Stream.concat(listed.stream(), added.stream()).toList();
+    }
+
+    /** Schemas are numbered from 0 and the last is current, so this file's own need not be parsed to be counted. */
+    private int countOf(List<JsonNode> allSchemas) {
+        return allSchemas instanceof JsonList ? currentSchemaId + 1 : allSchemas.size();
+    }
+
+    /** Whether its schemas and specs are text from a stored file, which was read back when it was first written. */
+    public boolean hasStoredShape() {
+        return schemas instanceof JsonList && partitionSpecs instanceof JsonList;
     }
 
     /** No file's entry names an order, so earlier ones need not be listed, and their columns can be dropped. */
@@ -197,6 +227,16 @@ public record Metadata(
             List<LogEntry> log,
             long timestampMs) {
         Snapshot current = retained.isEmpty() ? null : retained.getLast();
+        int specId = defaultSpecId;
+        int partitionId = lastPartitionId;
+        if (!(specs instanceof JsonList)) {
+            for (JsonNode spec : specs) {
+                specId = idOf(spec) == DisputedPartitions.SPEC_ID ? specId : Math.max(specId, idOf(spec));
+                for (JsonNode id : spec.findValues("field-id")) {
+                    partitionId = Math.max(partitionId, id.asInt());
+                }
+            }
+        }
         return new Metadata(
                 formatVersion,
                 tableUuid,
@@ -204,17 +244,11 @@ public record Metadata(
                 current == null ? 0 : current.sequenceNumber(),
                 timestampMs,
                 highestColumnId,
-                allSchemas.size() - 1,
+                countOf(allSchemas) - 1,
                 allSchemas,
-                specs.stream()
-                        .mapToInt(Metadata::idOf)
-                        .filter(id -> id != DisputedPartitions.SPEC_ID)
-                        .reduce(defaultSpecId, Math::max),
+                specId,
                 specs,
-                specs.stream()
-                        .flatMap(spec -> spec.findValues("field-id").stream())
-                        .mapToInt(JsonNode::asInt)
-                        .reduce(lastPartitionId, Math::max),
+                partitionId,
                 orders.getLast().orderId(),
                 orders,
                 properties,
@@ -264,7 +298,7 @@ public record Metadata(
     }
 
     public byte[] toJson() {
-        return toJson(this);
+        return MetadataWriter.write(this);
     }
 
     public byte[] toJsonWithoutSnapshots(List<JsonNode> moreSchemas) {
@@ -275,6 +309,14 @@ public record Metadata(
 
     /** Any record, spelt as Iceberg spells its metadata. */
     public static byte[] toJson(Record value) {
+        return bytesOf(value);
+    }
+
+    static String textOf(Object value) {
+        return new String(bytesOf(value), UTF_8);
+    }
+
+    private static byte[] bytesOf(Object value) {
         try {
             return JSON.writeValueAsBytes(value);
         } catch (IOException e) {
@@ -288,6 +330,16 @@ public record Metadata(
         } catch (IOException e) {
             throw new TidewaterException(ErrorCode.CORRUPT, key + " is not metadata that this version wrote", e);
         }
+    }
+
+    /**
+     * The same as {@link #parse(String, byte[])} for a file whose checksum has been checked, at a fraction of the cost. Schemas, specs
+     * and summaries stay as text until somebody looks into them.
+     */
+    public static Metadata parseLazily(String key, byte[] json) {
+        return MetadataSplitter.split(json)
+                .filter(metadata -> metadata.formatVersion == FORMAT_VERSION)
+                .orElseGet(() -> parse(key, json));
     }
 
     public static Metadata parse(String key, byte[] json) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -61,10 +62,11 @@ public record Summary(Map<String, String> entries) {
         public static final Amount NONE = new Amount(0, 0, 0);
 
         public static Amount ofEncoded(List<io.tidewater.api.table.DataFile> files) {
-            return new Amount(
-                    files.size(),
-                    files.stream().mapToLong(file -> file.rows()).sum(),
-                    files.stream().mapToLong(file -> file.sizeBytes()).sum());
+            Amount all = NONE;
+            for (var file : files) {
+                all = all.plus(new Amount(1, file.rows(), file.sizeBytes()));
+            }
+            return all;
         }
 
         public Amount plus(Amount more) {
@@ -99,11 +101,9 @@ public record Summary(Map<String, String> entries) {
             totals.put(merge.tablet(), merge.to());
         }
         var child = child("append", added, Amount.NONE, totals);
-        child.put(
-                GENERATIONS,
-                merges.stream()
-                        .map(merge -> merge.tablet() + ":" + merge.from() + "-" + merge.to())
-                        .collect(joining(",")));
+        var ranges = new StringJoiner(",");
+        merges.forEach(merge -> ranges.add(merge.tablet() + ":" + merge.from() + "-" + merge.to()));
+        child.put(GENERATIONS, ranges.toString());
         return new Summary(child);
     }
 
@@ -159,11 +159,9 @@ public record Summary(Map<String, String> entries) {
         if (entries.containsKey(TOTAL_REMOVED)) {
             child.put(TOTAL_REMOVED, entries.get(TOTAL_REMOVED));
         }
-        child.put(
-                TOTAL_GENERATIONS,
-                generations.entrySet().stream()
-                        .map(tablet -> tablet.getKey() + ":" + tablet.getValue())
-                        .collect(joining(",")));
+        var counts = new StringJoiner(",");
+        generations.forEach((tablet, count) -> counts.add(tablet + ":" + count));
+        child.put(TOTAL_GENERATIONS, counts.toString());
         return child;
     }
 

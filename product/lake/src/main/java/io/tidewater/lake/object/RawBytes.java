@@ -1,15 +1,10 @@
 package io.tidewater.lake.object;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-
 /**
  * A data file's name says how many of its bytes a copying pass left uncompressed, so that nobody need open it to know. The names
  * of a commit's manifest, and of a version that they {@link #swell}, give their sum. Pure.
  */
 public final class RawBytes {
-    private static final Pattern IN_NAME = Pattern.compile("-r(\\d{1,18})-[smuv]");
-
     private RawBytes() {}
 
     /** The stem of the file's name, which its schema must follow. */
@@ -28,7 +23,6 @@ public final class RawBytes {
     }
 
     public static long in(String location) {
-        Matcher named = IN_NAME.matcher(location).region(location.lastIndexOf('/') + 1, location.length());
-        return named.find() ? Long.parseLong(named.group(1)) : 0;
+        return NameMarks.first(location, "-r", 18, "smuv");
     }
 }
