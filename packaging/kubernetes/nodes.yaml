@@ -7,8 +7,6 @@ spec:
   replicas: 3
   # After a full stop, one node would otherwise have to replay every shard alone.
   podManagementPolicy: Parallel
-  # In a rolling update, a node gets its shards back before the next one stops.
-  minReadySeconds: 30
   selector:
     matchLabels:
       app: tidewater
@@ -76,7 +74,7 @@ spec:
             # No limit on CPU: throttling stops all threads alike, so merges would stall appends.
             limits:
               memory: 16Gi
-          # A node answers nothing while it replays its logs.
+          # A node answers nothing while it warms up or replays its logs.
           startupProbe:
             httpGet:
               path: /healthz
@@ -92,6 +90,7 @@ spec:
               scheme: HTTPS
             timeoutSeconds: 6
             failureThreshold: 12
+          # A restarted node is ready once it has its shards back, so a rolling update stops the next node only then.
           readinessProbe:
             httpGet:
               path: /readyz

@@ -17,7 +17,7 @@ import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Timing;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.cache.DiskPackCache;
@@ -35,6 +35,7 @@ import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.HttpListener;
+import io.tidewater.server.metrics.Health;
 import io.tidewater.server.metrics.Metrics;
 import io.tidewater.server.metrics.MonitoringApi;
 import io.tidewater.server.metrics.TableMetrics;
@@ -100,43 +101,67 @@ public final class NodeServer implements AutoCloseable {
         ConnectApi.keepBindingsIn(memory.pool(MemoryUse.BINDINGS));
         ReplyMemory.drawFrom(memory.pool(MemoryUse.REPLIES));
         MetadataFiles.drawFrom(memory.pool(MemoryUse.METADATA_WORK));
-        NodeServer server = start(settings, memory, opened -> {
-            S3Store s3 = S3Store.open(
-                    settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
-            opened.push(s3);
-            Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
-                    .openOrCreate(settings.protocol().shards());
-            var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
-            endpoints.admit(settings.find(Options.BUCKET_MOVED).orElse(""));
-            opened.push(endpoints.answerCalls());
-            s3.keepWarm();
-            return new Storage(
-                    buckets,
-                    s3.scheduler(NodeThreads::halt),
-                    s3::endpoint,
-                    endpoints.name(),
-                    s3.region(),
-                    s3::urlToRead,
-                    s3::headersToRead);
+        var phases = new StartPhases();
+        NodeServer server = open(opened -> {
+            var exposure = new Exposure(settings);
+            Storage storage = openStore(settings, opened);
+            phases.ended("testing the store");
+            String address = exposure.address(exposure.socket().getPort());
+            var warmUp = new WarmUp(directoryOf(settings, address).resolve("warm-up"), exposure.tls() != null);
+            var timing = new Timing(settings.protocol().failureTimeout());
+            boolean newcomer = warmUp.beforeJoining(
+                    address,
+                    new ShardOwners(
+                            () -> ShardOwners.read(storage.bucket(), timing.failureTimeout()),
+                            timing,
+                            System::nanoTime));
+            phases.ended("warming up");
+            var started = new NodeServer(settings, memory, exposure, storage, opened, newcomer, phases);
+            started.own(warmUp).whileServing(started.node);
+            return started;
         });
-        LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
-        server.own(new WarmUp(settings, server.directory, server.node));
+        LOG.info(
+                "Listening at {}, on the store {}, {}", server.address, settings.get(Options.STORE), phases.describe());
         return server;
     }
 
-    /** A node of a cluster of its own, which ends with it. */
-    static NodeServer startInMemory(ServerSettings settings) {
-        return start(
+    private static Storage openStore(ServerSettings settings, Deque<AutoCloseable> opened) {
+        S3Store s3 = S3Store.open(
+                settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
+        opened.push(s3);
+        Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
+                .openOrCreate(settings.protocol().shards());
+        var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
+        endpoints.admit(settings.find(Options.BUCKET_MOVED).orElse(""));
+        opened.push(endpoints.answerCalls());
+        s3.keepWarm();
+        return new Storage(
+                buckets,
+                s3.scheduler(NodeThreads::halt),
+                s3::endpoint,
+                endpoints.name(),
+                s3.region(),
+                s3::urlToRead,
+                s3::headersToRead);
+    }
+
+    /** A node of a {@link ScratchCluster}. */
+    static NodeServer startInMemory(ServerSettings settings, MemoryBucket bucket) {
+        return open(opened -> new NodeServer(
                 settings,
                 settings.memory(),
-                _ -> new Storage(
-                        new MemoryBucket(),
+                new Exposure(settings),
+                new Storage(
+                        bucket,
                         new ThreadScheduler("store", NodeThreads::halt),
                         _ -> Optional.empty(),
                         "memory",
                         "none",
                         null,
-                        null));
+                        null),
+                opened,
+                false,
+                new StartPhases()));
     }
 
     /** The buckets, the thread that owns their retries and hedges, and how outside readers reach them. */
@@ -149,12 +174,10 @@ public final class NodeServer implements AutoCloseable {
             @Nullable BiFunction<String, Duration, Optional<String>> signer,
             @Nullable ReadSigner readSigner) {}
 
-    private static NodeServer start(
-            ServerSettings settings, NodeMemory memory, Function<Deque<AutoCloseable>, Storage> openStorage) {
+    private static NodeServer open(Function<Deque<AutoCloseable>, NodeServer> opening) {
         var opened = new ArrayDeque<AutoCloseable>();
         try {
-            var exposure = new Exposure(settings);
-            return new NodeServer(settings, settings.protocol(), memory, exposure, openStorage.apply(opened), opened);
+            return opening.apply(opened);
         } catch (RuntimeException | Error e) {
             // Such as a native library that cannot be unpacked. The port's threads would keep the process alive.
             closeAll(opened);
@@ -162,13 +185,15 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
+    /** @param newcomer whether the node joins a busy cluster, and so is ready only once it carries its share */
     private NodeServer(
             ServerSettings settings,
-            Settings protocol,
             NodeMemory memory,
             Exposure exposure,
             Storage storage,
-            Deque<AutoCloseable> opened) {
+            Deque<AutoCloseable> opened,
+            boolean newcomer,
+            StartPhases phases) {
         this.opened = opened;
         var storeThread = own(storage.scheduler());
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
@@ -213,8 +238,10 @@ public final class NodeServer implements AutoCloseable {
                         RowFormats::decode)
                 .with(writtenPositions);
         lake.followLevel(env.level()::current);
-        node = new Node(address, protocol, memory, env);
+        node = new Node(address, settings.protocol(), memory, env);
+        phases.ended("wiring");
         node.start().join();
+        phases.ended("joining");
 
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
         var port = new Sessions.Port(
@@ -271,12 +298,17 @@ public final class NodeServer implements AutoCloseable {
                         settings.get(Options.SIGNED_URLS) ? storage.readSigner() : null)
                 .endpoints());
         endpoints.addAll(new MonitoringApi(
-                        address, node::hasMetPeers, gateway::status, metrics, new TableMetrics(node), storeThread)
+                        new Health(address, node::hasMetPeers, node::isCatchingUp, newcomer, System::nanoTime),
+                        gateway::status,
+                        metrics,
+                        new TableMetrics(node),
+                        storeThread)
                 .endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
+        phases.ended("replaying");
         listener.queues().forEach(node::watchForLag);
         node.watchProcessors(KernelTimes::read);
         listener.serve(new Dispatch(

@@ -3,10 +3,10 @@ package io.tidewater.server;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.time.Futures;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.scan.Scan;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,62 +15,88 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Appends to a hundred new tables, and has a job for each checkpoint it and sometimes read it, all at once and over and over. */
+/**
+ * Plays on a scratch cluster what a real node is about to meet. Jobs append to a hundred tables, through both nodes, so calls are
+ * relayed. The second node joins after the first rows, so logs are replayed. Then a crowd of new connections checkpoints every table
+ * and sometimes reads it, over and over.
+ */
 final class PracticeBursts {
     private static final int TABLES = 100;
-    private static final int BATCHES = 2;
+    private static final int INGEST_JOBS = 20;
+    private static final int BATCHES = 4;
+    private static final int ROWS = 20;
     private static final int BURSTS_A_READ = 5;
-
-    /** These load the classes. A node that is short of cores plays no more of them once its patience has run out. */
-    private static final int LEAST_BURSTS = 5;
-
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
-    private static final int ROWS = 40;
     private static final Schema SCHEMA = Schema.parse(
             "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
 
     private final Random random = new Random(0);
-    private final Supplier<Tidewater> clients;
-    private final List<String> tables =
-            IntStream.range(0, TABLES).mapToObj(i -> "scratch.table_" + i).toList();
+    private final ScratchCluster cluster;
+    private final List<Tidewater> ingestJobs = new ArrayList<>();
+    private final List<TableWriter> writers = new ArrayList<>();
 
-    PracticeBursts(Supplier<Tidewater> clients) {
-        this.clients = clients;
+    PracticeBursts(ScratchCluster cluster) {
+        this.cluster = cluster;
     }
 
-    /** Blocks for some seconds, and gives the rows that the last burst's jobs read. */
-    long play(int bursts) {
-        try (Tidewater client = clients.get();
-                var jobs = Executors.newVirtualThreadPerTaskExecutor()) {
-            var writers = new ArrayList<TableWriter>();
-            for (int i = 0; i < TABLES; i++) {
-                client.createTable(
-                        tables.get(i), SCHEMA, i % 25 == 1 ? 2 : 1, i % 4 == 3 ? List.of() : List.of("day(at)"));
-                writers.add(client.stream(tables.get(i), "writer"));
-            }
+    /** Blocks for some seconds, or until told to stop. Gives the rows that the last reading jobs found. */
+    long play(int bursts, BooleanSupplier stop) {
+        cluster.addNode();
+        try (var jobs = Executors.newVirtualThreadPerTaskExecutor()) {
+            createTables(jobs);
             long read = 0;
-            long latest = System.nanoTime() + PATIENCE.toNanos();
-            for (int burst = 0; burst < bursts && (burst < LEAST_BURSTS || System.nanoTime() - latest < 0); burst++) {
-                for (int batch = 0; batch < BATCHES; batch++) {
-                    RowBatch rows = someRows();
-                    writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
+            for (int burst = 0; burst < bursts && !stop.getAsBoolean(); burst++) {
+                if (burst == 1) {
+                    cluster.addNode();
                 }
-                boolean reads = (bursts - 1 - burst) % BURSTS_A_READ == 0;
-                List<CompletableFuture<Long>> ended = tables.stream()
-                        .map(table -> CompletableFuture.supplyAsync(() -> runJob(table, reads), jobs))
-                        .toList();
-                read = ended.stream().mapToLong(client::await).sum();
+                append();
+                boolean reads = burst % BURSTS_A_READ == 1;
+                long rows = forEachTable(jobs, table -> runJob(table, reads)).stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
+                read = reads ? rows : read;
             }
             return read;
+        } finally {
+            ingestJobs.forEach(Tidewater::close);
         }
     }
 
-    private long runJob(String table, boolean reads) {
-        try (Tidewater job = clients.get()) {
+    private void createTables(Executor jobs) {
+        IntStream.range(0, INGEST_JOBS).mapToObj(cluster::connect).forEach(ingestJobs::add);
+        writers.addAll(forEachTable(jobs, table -> {
+            Tidewater job = ingestJobs.get(table % INGEST_JOBS);
+            job.createTable(
+                    nameOf(table), SCHEMA, table % 25 == 1 ? 2 : 1, table % 4 == 3 ? List.of() : List.of("day(at)"));
+            return job.stream(nameOf(table), "writer");
+        }));
+    }
+
+    private void append() {
+        for (int batch = 0; batch < BATCHES; batch++) {
+            RowBatch rows = someRows();
+            writers.stream().map(writer -> writer.append(rows)).toList().forEach(Futures::await);
+        }
+    }
+
+    private static <T> List<T> forEachTable(Executor jobs, IntFunction<T> job) {
+        return Futures.await(Futures.all(IntStream.range(0, TABLES)
+                .mapToObj(table -> CompletableFuture.supplyAsync(() -> job.apply(table), jobs))
+                .toList()));
+    }
+
+    private static String nameOf(int table) {
+        return "scratch.table_" + table;
+    }
+
+    private long runJob(int number, boolean reads) {
+        String table = nameOf(number);
+        try (Tidewater job = cluster.connect(number)) {
             job.checkpoint(table);
             if (!reads) {
                 return 0;

@@ -1,122 +1,167 @@
 package io.tidewater.server;
 
-import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.Tidewater;
 import io.tidewater.core.node.Node;
-import io.tidewater.server.access.Tokens;
-import io.tidewater.server.settings.Options;
-import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.threads.HeapPages;
 import io.tidewater.server.threads.Priority;
 import io.tidewater.server.threads.Seats;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plays bursts of checkpoints against a scratch node in this process. A JVM's first checkpoints load classes on the event
- * loops, and throw away compiled code that appends share. A real burst has no time for that. See journal/decisions/speed/first-burst.md.
+ * Has the JVM compile a node's code before clients depend on its speed. A cold JVM needs three times the CPU for the same work,
+ * so a node first plays {@link PracticeBursts} on a {@link ScratchCluster}. It does that before it joins if other nodes serve
+ * every shard, and otherwise in the background. See journal/decisions/control/a-node-earns-its-load.md.
  */
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-    /** A cluster with fewer can get no large burst, and its nodes are spared the cost. */
+    /** A cluster with fewer can get no large burst. Unless its load is high, its nodes are spared the warm-up. */
     private static final int LEAST_TABLETS = 1000;
+
+    /** In the units of a shard's load. It keeps about one core busy. */
+    private static final long LEAST_LOAD = 60_000_000;
 
     /** The JVM first considers optimizing a method at its 2,048th call. */
     private static final int BURSTS = 21;
 
-    private static final Duration LOOK_AGAIN = Duration.ofSeconds(2);
+    /** A node that is short of cores gives up the rest of its practice after this. */
+    private static final Duration LONGEST_PRACTICE = Duration.ofSeconds(10);
 
-    /** A node that is working off a backlog has short lulls too. */
-    private static final int CALM_LOOKS = 5;
+    private static final Duration LONGEST_COMPILING = Duration.ofSeconds(4);
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+    private static final Duration BETWEEN_LOOKS_WHILE_SERVING = Duration.ofSeconds(2);
 
-    private final Thread thread;
+    private final Path directory;
+    private final boolean tls;
+    private final AtomicBoolean cancelled = new AtomicBoolean();
+    private volatile boolean done;
+    private volatile @Nullable Thread earlyPractice;
 
-    /** Plays once, in the background, when the cluster first has many tablets. */
-    WarmUp(ServerSettings settings, Path directory, Node node) {
-        thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+    WarmUp(Path directory, boolean tls) {
+        this.directory = directory;
+        this.tls = tls;
+    }
+
+    /**
+     * Blocks while the node warms up, if the cluster is busy and can do without the node. Returns early if it no longer can.
+     *
+     * @return whether the node is joining a busy cluster that serves every shard
+     */
+    boolean beforeJoining(String address, ShardOwners owners) {
+        if (!owners.wereOthersThan(address) || (owners.tablets() < LEAST_TABLETS && owners.load() < LEAST_LOAD)) {
+            return false;
+        }
+        LOG.info("Warming up before joining, on a scratch cluster in memory. Other nodes serve every shard");
+        var needed = new AtomicBoolean();
+        Thread.ofPlatform().name("touch-heap").daemon().start(HeapPages::touch);
+        Thread practice = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            if (practise(needed::get)) {
+                awaitCompilers(needed::get);
+                done = !needed.get();
+            }
+        });
+        earlyPractice = practice;
+        try {
+            while (!practice.join(BETWEEN_LOOKS)) {
+                Optional<String> trouble = owners.trouble();
+                if (trouble.isPresent()) {
+                    LOG.info("Joining without the rest of the warm-up, because {}", trouble.get());
+                    needed.set(true);
+                    return false;
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            needed.set(true);
+        }
+        return true;
+    }
+
+    /** A node that is still cold warms up in the background, once its cluster is busy and the node has caught up. */
+    void whileServing(Node node) {
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
-                awaitTurn(() -> tabletsBehind(node), () -> isBehind(node), LOOK_AGAIN);
-                LOG.info("Warming up, on a scratch node that has a store in memory");
-                play(settings.find(Options.TOKENS_FILE), directory.resolve("warm-up"), BURSTS);
+                Thread early = earlyPractice;
+                if (early != null) {
+                    early.join();
+                }
+                if (!done) {
+                    do {
+                        Thread.sleep(BETWEEN_LOOKS_WHILE_SERVING);
+                    } while (!cancelled.get() && (node.isCatchingUp() || !hasManyTablets(node)));
+                    if (cancelled.get()) {
+                        return;
+                    }
+                    LOG.info("Warming up, on a scratch cluster in memory");
+                    if (!practise(cancelled::get)) {
+                        return;
+                    }
+                    HeapPages.touch();
+                }
                 Seats.deal("worker-");
                 Seats.deal("handshake-");
                 Priority.lowerOptimizingCompilerFurther();
-                HeapPages.touch();
                 LOG.info("Warmed up");
-            } catch (InterruptedException stopping) {
+            } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
-            } catch (RuntimeException e) {
-                LOG.warn("The warm-up did not finish, so the first burst may be slow: {}", e.toString());
             }
         });
     }
 
-    /** A node that starts with tablets has clients waiting, and the play would take much of its time from them. */
-    static void awaitTurn(LongSupplier tablets, BooleanSupplier behind, Duration betweenLooks)
-            throws InterruptedException {
-        if (tablets.getAsLong() > 0) {
-            for (int calm = 0; calm < CALM_LOOKS; calm = behind.getAsBoolean() ? 0 : calm + 1) {
-                Thread.sleep(betweenLooks);
-            }
-        }
-        do {
-            Thread.sleep(betweenLooks);
-        } while (tablets.getAsLong() < LEAST_TABLETS);
-    }
-
-    private static boolean isBehind(Node node) {
-        return nodesSeenBy(node)
-                .filter(each -> each.run().equals(node.run()))
-                .anyMatch(self ->
-                        self.lagging() || Stream.ofNullable(self.report()).anyMatch(NodeReport::flooded));
-    }
-
-    private static long tabletsBehind(Node node) {
-        return nodesSeenBy(node)
-                .flatMap(each -> each.shards().stream())
-                .mapToLong(NodeStatus.ShardStatus::tablets)
-                .sum();
-    }
-
-    private static Stream<NodeStatus> nodesSeenBy(Node node) {
-        return node.handle(new Call.GetStatus()).join() instanceof Reply.Status status
+    /** Load alone is no reason here, since a node that already carries it is compiling its code on it. */
+    private static boolean hasManyTablets(Node node) {
+        List<NodeStatus.ShardStatus> shards = node.handle(new Call.GetStatus()).join() instanceof Reply.Status status
                 ? status.nodes().stream()
-                : Stream.empty();
+                        .flatMap(each -> each.shards().stream())
+                        .toList()
+                : List.of();
+        return shards.stream().mapToLong(NodeStatus.ShardStatus::tablets).sum() >= LEAST_TABLETS;
     }
 
-    /** The scratch node listens on loopback, and admits only those whom the real one does. */
-    static long play(Optional<Path> tokens, Path directory, int bursts) {
-        var flags = new HashMap<>(Map.of(
-                "listen", "127.0.0.1:0",
-                "dir", directory.toString(),
-                "shards", "4",
-                "gather", "10ms",
-                "pack-interval", "1s"));
-        tokens.ifPresent(file -> flags.put("tokens-file", file.toString()));
-        String token = tokens.map(Tokens::read).map(Tokens::nodeToken).orElse(null);
-        try (NodeServer scratch = NodeServer.startInMemory(ServerSettings.resolve(flags, Map.of()))) {
-            return new PracticeBursts(() -> Tidewater.builder(scratch.address())
-                            .token(token)
-                            .abandonWritersAtEnd()
-                            .build())
-                    .play(bursts);
+    private boolean practise(BooleanSupplier stop) {
+        long latest = System.nanoTime() + LONGEST_PRACTICE.toNanos();
+        try (var cluster = new ScratchCluster(directory, tls)) {
+            new PracticeBursts(cluster).play(BURSTS, () -> stop.getAsBoolean() || System.nanoTime() - latest > 0);
+            return true;
+        } catch (RuntimeException e) {
+            LOG.warn("The warm-up did not finish, so the first burst may be slow: {}", e.toString());
+            return false;
+        }
+    }
+
+    /** The practice has only put methods in the optimizing compiler's queue. This waits until that compiler is mostly idle. */
+    private static void awaitCompilers(BooleanSupplier stop) {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        if (compilers == null || !compilers.isCompilationTimeMonitoringSupported()) {
+            return;
+        }
+        try {
+            for (long left = LONGEST_COMPILING.dividedBy(BETWEEN_LOOKS); left > 0 && !stop.getAsBoolean(); left--) {
+                long before = compilers.getTotalCompilationTime();
+                Thread.sleep(BETWEEN_LOOKS);
+                if (compilers.getTotalCompilationTime() - before < BETWEEN_LOOKS.toMillis() / 4) {
+                    return;
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 
     @Override
     public void close() {
-        thread.interrupt();
+        cancelled.set(true);
     }
 }

@@ -2,43 +2,51 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
+import io.tidewater.core.format.SavedStatus;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
+    @TempDir
+    Path dir;
+
     @Test
-    void aRestartedNodeFirstWorksOffItsBacklogThoughItHasLulls() throws InterruptedException {
-        var looks = new AtomicInteger();
+    void practisesThroughTwoNodesWithTlsAndLeavesNoPacks() {
+        long rows;
+        try (var cluster = new ScratchCluster(dir, true)) {
+            rows = new PracticeBursts(cluster).play(2, () -> false);
+        }
 
-        WarmUp.awaitTurn(() -> 30_000, () -> looks.incrementAndGet() <= 20 && looks.get() % 4 == 0, Duration.ZERO);
-
-        assertThat(looks).hasValueGreaterThan(20);
+        assertThat(rows).isEqualTo(100 * 2 * 4 * 20);
+        assertThat(dir.resolve("node-1/packs")).isDirectoryNotContaining("glob:**.pack");
     }
 
     @Test
-    @Timeout(10)
-    void aNodeOfANewClusterWaitsOnlyForTheTablets() throws InterruptedException {
-        var tablets = new AtomicInteger();
+    void aNodeOfASmallQuietClusterJoinsAtOnce() {
+        var owners = ShardOwnersTest.watch(() -> List.of(ShardOwnersTest.node("b", 1, 999, 1, "000")), () -> 0);
 
-        WarmUp.awaitTurn(() -> tablets.getAndAdd(100), () -> true, Duration.ofMillis(1));
-
-        assertThat(tablets).hasValueGreaterThan(1000);
+        assertThat(new WarmUp(dir, false).beforeJoining("a", owners)).isFalse();
+        assertThat(dir).isEmptyDirectory();
     }
 
     @Test
-    void playsItsBurstsOnANodeThatAsksForTokensAndLeavesNoPacks(@TempDir Path dir) throws IOException {
-        Path tokens = Files.writeString(dir.resolve("tokens"), "node * a-token-for-the-nodes\n");
+    void aNodeStopsWarmingUpWhenAnotherFallsSilent() throws InterruptedException {
+        List<SavedStatus> unchanging = List.of(ShardOwnersTest.node("b", 1, 1000, 1, "000"));
+        var minutes = new AtomicInteger();
+        var owners = ShardOwnersTest.watch(() -> unchanging, () -> minutes.getAndIncrement() * 60_000_000_000L);
 
-        long rows = WarmUp.play(Optional.of(tokens), dir.resolve("scratch"), 2);
+        try (var warmUp = new WarmUp(dir, false)) {
+            assertThat(warmUp.beforeJoining("a", owners)).isFalse();
+        }
 
-        assertThat(rows).isEqualTo(100 * 2 * 2 * 40);
-        assertThat(dir.resolve("scratch/packs")).isDirectoryNotContaining("glob:**.pack");
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread.getName().equals("warm-up")) {
+                thread.join();
+            }
+        }
+        assertThat(dir).isNotEmptyDirectory();
     }
 }

@@ -148,6 +148,8 @@ final class Claims {
 
     void tick() {
         replayMemory.served(pools.packableBytes());
+        pools.catchUp()
+                .tick(isHurried() || pools.isFlooded() || membership.delay().isLagging());
     }
 
     Standby standby() {
@@ -368,6 +370,7 @@ final class Claims {
 
     private void serve(ShardId id, Takeover.Won<ShardState> won, PhaseClock clock) {
         clock.enter(TakeoverPhase.OPEN);
+        pools.catchUp().tookShard();
         var shard = new Shard(won, node, pools.leaseTo(id), this::gather);
         clock.stop();
         LOG.info(

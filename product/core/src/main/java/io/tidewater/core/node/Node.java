@@ -275,6 +275,11 @@ public final class Node {
         capacity.watch(gauge);
     }
 
+    /** Whether the node has lately taken a shard, and is still working off what its writers had waiting. */
+    public boolean isCatchingUp() {
+        return pools.catchUp().isOn();
+    }
+
     public boolean hasMetPeers() {
         return membership.partition().hasMetPeers();
     }

@@ -8,6 +8,7 @@ import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.workers.DecodeQueue;
 import io.tidewater.core.workers.PriorityExecutor;
 import io.tidewater.core.workers.ReadAhead;
@@ -22,9 +23,11 @@ public final class Pools {
     private final DecodeQueue decoding;
     private final WorkerPool workers;
     private final ReadAhead packs;
+    private final CatchUp catchUp;
 
     public Pools(Settings settings, NodeMemory memory, Environment env) {
         this.memory = memory;
+        catchUp = new CatchUp(env.loop()::nanoTime, new Timing(settings.failureTimeout()));
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
         backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), this::workers);
         state = new StateBudget(memory.pool(MemoryUse.STATE));
@@ -34,7 +37,8 @@ public final class Pools {
     }
 
     public Leases leaseTo(ShardId shard) {
-        return new Leases(backlog.leaseTo(shard), state.lease(), schemas.lease(), decoding, workers, packs);
+        return new Leases(
+                backlog.leaseTo(shard), state.lease(), schemas.lease(), decoding, workers, packs, catchUp::isOn);
     }
 
     public MemoryPool memoryFor(MemoryUse use) {
@@ -43,6 +47,10 @@ public final class Pools {
 
     public WorkerPool workers() {
         return workers;
+    }
+
+    public CatchUp catchUp() {
+        return catchUp;
     }
 
     public KnownSchemas schemas() {

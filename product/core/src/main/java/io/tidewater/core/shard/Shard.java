@@ -139,13 +139,13 @@ public final class Shard {
         new StateQuota(context, leases.state()).start();
 
         var demands = new Demands(context);
-        var publisher = new Publisher(context, demands);
+        var publisher = new Publisher(context, demands, leases.catchingUp());
         schemaRewrites = publisher.schemaRewrites();
         merger = new Merger(context, leases.workers(), leases.packs(), demands, publisher.merges());
         var maintainer = new Maintainer(context, leases.workers(), publisher);
         var ownCheckpoints = new OwnCheckpoints(context, demands);
         new Expirer(context, maintainer, ownCheckpoints).start();
-        mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher);
+        mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher, leases.catchingUp());
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
         new LogMover(context).start();
@@ -159,7 +159,7 @@ public final class Shard {
         throttles = new Throttles(context, node.limitedNamespaces());
         admission = new Admission(context, leases.rows(), backpressure, load, throttles);
         new StallMonitor(context, merger, admission).start();
-        scrubber = new Scrubber(context);
+        scrubber = new Scrubber(context, leases.catchingUp());
         scrubber.start();
 
         var tombstones = new Tombstones(context);

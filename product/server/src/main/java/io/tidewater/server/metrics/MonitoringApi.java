@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -34,8 +33,7 @@ public final class MonitoringApi {
 
     /** Starts sampling the status on the scheduler. */
     public MonitoringApi(
-            String address,
-            BooleanSupplier hasMetPeers,
+            Health health,
             Function<Grant, CompletableFuture<Reply.Status>> status,
             Metrics metrics,
             TableMetrics tables,
@@ -43,7 +41,7 @@ public final class MonitoringApi {
         this.status = status;
         this.metrics = metrics;
         this.tables = tables;
-        this.health = new Health(address, hasMetPeers);
+        this.health = health;
         this.history = new History(() -> status.apply(Grant.EVERYTHING), metrics.latencies(), scheduler);
         history.keepSampling();
     }

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Looks in the background for the objects that a shard's state names, so that the status shows a missing one before a reader meets it.
  * The usual cause is a copy of the bucket that was made while nodes ran. It replays like a sound one, and lacks the newest files.
  *
- * <p>A new owner looks for the packs at once, since tables share them and they are few. A table takes about a dozen requests, and a
+ * <p>A new owner looks for the packs as soon as it has caught up, since tables share them and they are few. A table takes about a dozen requests, and a
  * shard may have thousands, so tables are read on a slow schedule, the last written first. A table that an operator asks about is read
  * ahead of its turn. Once anything is found missing, the rest are read without delay. Runs on the loop.
  */
@@ -54,6 +55,7 @@ public final class Scrubber {
     }
 
     private final ShardContext context;
+    private final BooleanSupplier catchingUp;
     private final Queue<Tablet> unvisited = new ArrayDeque<>();
     private final Set<String> packs = new HashSet<>();
     private final Queue<Need> unseen = new ArrayDeque<>();
@@ -66,8 +68,9 @@ public final class Scrubber {
     private boolean inRounds;
     private boolean mayBeCopied;
 
-    public Scrubber(ShardContext context) {
+    public Scrubber(ShardContext context, BooleanSupplier catchingUp) {
         this.context = context;
+        this.catchingUp = catchingUp;
         this.baseFiles = new BaseFiles(context.env().store(), context.env().lake()::filesOf);
     }
 
@@ -84,8 +87,16 @@ public final class Scrubber {
                         .filter(Objects::nonNull)
                         .min(Comparator.naturalOrder())
                         .orElse(0L));
-        lookOn();
+        lookOnceCaughtUp();
         readSoon();
+    }
+
+    private void lookOnceCaughtUp() {
+        if (catchingUp.getAsBoolean()) {
+            context.chores().after(context.timing().tick(), this::lookOnceCaughtUp);
+        } else {
+            lookOn();
+        }
     }
 
     /**

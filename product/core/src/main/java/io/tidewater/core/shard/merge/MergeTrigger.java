@@ -17,23 +17,33 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Starts the work that nobody asked for: passes by size and by age, and maintenance. */
 public final class MergeTrigger {
     private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(1);
 
     private final ShardContext context;
+    private final BooleanSupplier catchingUp;
     private final Merger merger;
     private final Maintainer maintainer;
     private final Set<Tablet> sealing = new HashSet<>();
     private final Periods periods;
+    private final long takenAtMillis;
     private final Agenda agenda;
     private final TabletQueue byOldestRow = new TabletQueue();
 
-    public MergeTrigger(ShardContext context, Maintainer maintainer, Merger merger, Publisher publisher) {
+    public MergeTrigger(
+            ShardContext context,
+            Maintainer maintainer,
+            Merger merger,
+            Publisher publisher,
+            BooleanSupplier catchingUp) {
         this.context = context;
+        this.catchingUp = catchingUp;
         this.merger = merger;
         this.periods = Periods.ofMerges(context.settings());
+        this.takenAtMillis = context.env().loop().wallMillis();
         this.agenda = context.newAgenda();
         this.maintainer = maintainer;
         // A table can have dozens of commits between two rounds, or under owners that last for none.
@@ -81,16 +91,30 @@ public final class MergeTrigger {
         if (rows.hasSealed()) {
             merger.queue(tablet);
         } else if (rows.openBytes() > 0 && periods.differ(tablet, rows.oldestMillis(), now)) {
+            if (catchingUp.getAsBoolean() && mayWait(rows.oldestMillis(), now)) {
+                return Agenda.NEXT_ROUND;
+            }
             seal(tablet);
         }
         checkSize(tablet);
-        maintainer.consider(tablet);
+        if (!catchingUp.getAsBoolean()) {
+            maintainer.consider(tablet);
+        }
         if (rows.hasSealed()) {
             return Agenda.NEXT_ROUND;
         }
         return Math.min(
                 maintainer.nextLookAt(tablet, now),
                 rows.openBytes() > 0 ? periods.endOf(tablet, now) : Agenda.WHEN_CHANGED);
+    }
+
+    /**
+     * Whether a merge by age can wait while the node catches up. It can if the rows will still be merged within the merge age, or
+     * if they passed that age while the shard had no owner.
+     */
+    private boolean mayWait(long oldestMillis, long now) {
+        long age = context.settings().mergeAge().toMillis();
+        return now - oldestMillis < (periods.lengthMillis() + age) / 2 || takenAtMillis - oldestMillis > age;
     }
 
     private void seal(Tablet tablet) {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Looks after base tables that nobody is asking for: publishes them now and then, and keeps their next commit quick. */
 final class BackgroundPublisher {
@@ -19,13 +20,15 @@ final class BackgroundPublisher {
     private static final int WARMED_AT_ONCE = 100;
 
     private final ShardContext context;
+    private final BooleanSupplier catchingUp;
     private final MergePublisher publisher;
     private final Queue<Tablet> cold;
     private final Agenda agenda;
     private long lastRoundMillis;
 
-    BackgroundPublisher(ShardContext context, MergePublisher publisher) {
+    BackgroundPublisher(ShardContext context, MergePublisher publisher, BooleanSupplier catchingUp) {
         this.context = context;
+        this.catchingUp = catchingUp;
         this.publisher = publisher;
         this.cold = new ArrayDeque<>(context.state().tablets());
         this.agenda = context.newAgenda();
@@ -52,7 +55,9 @@ final class BackgroundPublisher {
             return periods.endOf(tablet, now);
         });
         lastRoundMillis = now;
-        warm();
+        if (!catchingUp.getAsBoolean()) {
+            warm();
+        }
         return Futures.done();
     }
 

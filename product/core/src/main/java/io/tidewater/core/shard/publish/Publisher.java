@@ -30,14 +30,14 @@ public final class Publisher {
     private final ReaderWaits readers;
     private Consumer<Tablet> onUpkeep = _ -> {};
 
-    public Publisher(ShardContext context, Demands demands) {
+    public Publisher(ShardContext context, Demands demands, BooleanSupplier catchingUp) {
         this.context = context;
         this.turns = new CommitQueues(context.env().loop());
         this.schemaRewrites = new SchemaRewrites(context, demands, home -> onUpkeep.accept(home));
         this.versions = new VersionWriter(context, demands, schemaRewrites, home -> onUpkeep.accept(home));
         this.merges = new MergePublisher(context, demands, turns, versions);
         this.readers = new ReaderWaits(context, demands, merges, schemaRewrites);
-        new BackgroundPublisher(context, merges).start();
+        new BackgroundPublisher(context, merges, catchingUp).start();
     }
 
     public MergePublisher merges() {
