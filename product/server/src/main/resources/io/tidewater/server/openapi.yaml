@@ -1614,7 +1614,7 @@ components:
     NodeReport:
       type: object
       description: What a node has measured in the last few seconds, for the placer.
-      required: [map, load, flooded, peers, dead, buckets, doubts_store, indivisible]
+      required: [map, load, flooded, spare_time, peers, dead, buckets, doubts_store, indivisible]
       properties:
         map: {type: integer, format: int64}
         load: {type: integer, format: int64}
@@ -1622,9 +1622,18 @@ components:
         dead: {type: array, items: {type: string}, description: The runs that it has lately found dead.}
         buckets: {type: array, items: {$ref: '#/components/schemas/BucketWait'}}
         flooded: {type: boolean, description: Writers have lately waited there for room.}
+        spare_time: {type: boolean, description: Tasks have lately not had to queue for its threads.}
+        withheld: {$ref: '#/components/schemas/Withheld'}
         doubts_store: {type: boolean}
         upload_millis: {type: integer, format: int64}
         indivisible: {type: array, items: {type: string}}
+    Withheld:
+      type: object
+      description: How much of a node's processor time its machine withheld. The high figure is of the last second's worst fifth, and the low one of the rest.
+      required: [low_percent, high_percent]
+      properties:
+        low_percent: {type: integer, format: int32}
+        high_percent: {type: integer, format: int32}
     PeerWait:
       type: object
       required: [address, low_millis, high_millis]

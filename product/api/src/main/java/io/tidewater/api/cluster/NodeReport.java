@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param map the number of the newest cluster map that it has read
  * @param load what its shards are offered just now, in bytes a second
  * @param flooded writers have lately waited there for room among its rows
+ * @param spareTime tasks have lately not had to queue for its threads
+ * @param withheld how much of its processor time its machine denies it. A node of release 0.4 does not say
  * @param peers how long its neighbours take to answer it. One that is prompt is left out
  * @param dead the runs that it has itself found dead in the last few seconds
  * @param buckets how long its writes take in each bucket that holds one of its logs, or that it has probed
@@ -20,12 +22,19 @@ public record NodeReport(
         long map,
         long load,
         boolean flooded,
+        boolean spareTime,
+        @Nullable Withheld withheld,
         List<PeerWait> peers,
         List<String> dead,
         List<BucketWait> buckets,
         boolean doubtsStore,
         @Nullable Long uploadMillis,
         List<String> indivisible) {
+
+    /** The high figure is of the worst fifth of the last second, and the low one of the other four fifths together. */
+    public record Withheld(int lowPercent, int highPercent) {
+        public static final Withheld NOTHING = new Withheld(0, 0);
+    }
 
     /** For three quarters of the time the wait was at least {@code lowMillis}, and for a quarter at least {@code highMillis}. */
     public record PeerWait(String address, long lowMillis, long highMillis) {}

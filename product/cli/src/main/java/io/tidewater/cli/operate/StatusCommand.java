@@ -154,7 +154,7 @@ public final class StatusCommand extends ClientAction {
 
     private static String roleOf(String address, Reply.Status status) {
         if (status.aside().contains(address)) {
-            return "aside";
+            return "drained";
         }
         return address.equals(status.placer()) ? "placer" : "-";
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -38,7 +39,8 @@ final class Mover {
     private final Set<Shard> packed = new HashSet<>();
 
     private List<String> formerShards = List.of();
-    private long unhurriedNanos;
+    private long burstBeganNanos;
+    private long burstEndsNanos;
     private int leftToHandOver = Integer.MAX_VALUE;
     private long progressedNanos;
 
@@ -55,7 +57,7 @@ final class Mover {
         this.membership = membership;
         this.routingTable = routingTable;
         this.claims = claims;
-        this.unhurriedNanos = loop.nanoTime();
+        this.burstEndsNanos = loop.nanoTime();
     }
 
     /**
@@ -114,13 +116,8 @@ final class Mover {
     /** Gives true if the map asks for something that must wait, and should be looked at again at the next tick. */
     boolean followMap(NodeStatus self, ClusterView view) {
         relieveSlowNodes(self, view);
-        if (self.pool().triggered() == 0) {
-            unhurriedNanos = loop.nanoTime();
-        }
-        // The rows that queued checkpoints need are cached here, but a node that always has some must not wait for
-        // ever.
-        boolean inBurst = self.pool().triggered() > 0
-                && loop.nanoTime() - unhurriedNanos < timing.discovery().toNanos();
+        noteBursts(view);
+        boolean inBurst = yieldsToCheckpoints();
         boolean waiting = false;
         for (Shard shard : claims.served()) {
             Optional<NodeStatus> to = view.destinationOf(new ClusterView.Holder(self, shard.status()));
@@ -133,12 +130,37 @@ final class Mover {
             if (to.isPresent() && view.map().drains(self)) {
                 claims.shed(shard, to.get(), () -> routingTable.mayHaveShards(to.get()));
             } else if (to.isPresent() && !inBurst) {
-                handOver(shard, to.get(), shard.waitingForStore().compareTo(timing.suspicion()) > 0 || !self.steady());
+                boolean hurried = shard.waitingForStore().compareTo(timing.suspicion()) > 0 || !self.steady();
+                handOver(shard, to.get(), hurried, () -> !yieldsToCheckpoints());
             } else if (splits && !inBurst && claims.isQuiet() && shard.shortenLog()) {
                 shard.split();
             }
         }
         return waiting;
+    }
+
+    private void noteBursts(ClusterView view) {
+        long now = loop.nanoTime();
+        boolean checkpointsWait = view.live().stream()
+                .map(NodeStatus::pool)
+                .anyMatch(pool -> pool.triggered() > 0 || pool.running() + pool.committing() > 2 * pool.workers());
+        if (now - burstEndsNanos >= 0) {
+            burstBeganNanos = now;
+        }
+        if (checkpointsWait) {
+            // An heir's queue is empty for a moment, until the dead node's clients have come to it.
+            burstEndsNanos = now + 2 * timing.failureTimeout().toNanos();
+        }
+    }
+
+    /**
+     * Whether moves for balance must wait, because checkpoints are waiting somewhere in the cluster. A move would stop some of
+     * them, and take cores from the rest. A cluster that always has checkpoints waiting is still balanced, after a delay.
+     */
+    private boolean yieldsToCheckpoints() {
+        long now = loop.nanoTime();
+        return now - burstEndsNanos < 0
+                && now - burstBeganNanos < timing.overdue().toNanos();
     }
 
     /** A slow node may be slow to read the map too, so its shards are claimed without waiting for it. */
@@ -179,7 +201,7 @@ final class Mover {
                 .moves()
                 .forEach((name, to) -> claims.served(name).ifPresent(shard -> {
                     if (!overdue) {
-                        handOver(shard, to, false);
+                        handOver(shard, to, false, () -> true);
                     } else if (membership.pinger().confirms(to.address())) {
                         // This process is about to end, whether or not the successor is ready.
                         claims.handOverNow(shard, to);
@@ -188,15 +210,24 @@ final class Mover {
         return false;
     }
 
-    /** @param hurried whether to begin without first packing the log, which a node in trouble may never get done */
-    private void handOver(Shard shard, NodeStatus to, boolean hurried) {
+    /**
+     * Hands the shard over once the successor has read its log.
+     *
+     * @param hurried whether to begin without first packing the log, which a node in trouble may never get done
+     * @param stillWanted asked again at the last moment
+     */
+    private void handOver(Shard shard, NodeStatus to, boolean hurried, BooleanSupplier stillWanted) {
         if (!hurried && !packed.contains(shard) && shard.shortenLog()) {
             packed.add(shard);
             loop.schedule(timing.discovery(), () -> packed.remove(shard));
         }
         if ((hurried || packed.contains(shard)) && membership.pinger().confirms(to.address())) {
             claims.handOver(
-                    shard, to, () -> membership.peers().reaches(to.address()) && routingTable.mayHaveShards(to));
+                    shard,
+                    to,
+                    () -> stillWanted.getAsBoolean()
+                            && membership.peers().reaches(to.address())
+                            && routingTable.mayHaveShards(to));
         }
     }
 }

@@ -19,7 +19,7 @@ import io.tidewater.core.control.buckets.Trials;
 import io.tidewater.core.control.membership.LevelKeeper;
 import io.tidewater.core.control.membership.Membership;
 import io.tidewater.core.control.membership.PeerTransport;
-import io.tidewater.core.control.placement.Capacity;
+import io.tidewater.core.control.placement.Starvation;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -70,7 +70,7 @@ public final class Node {
     private final Inbox inbox;
     private final RowChecker checker;
     private final Membership membership;
-    private final Capacity capacity;
+    private final Starvation starvation;
     private final LevelKeeper levels;
     private final PeerTransport peers;
     private final Router router;
@@ -93,7 +93,8 @@ public final class Node {
         this.checker = new RowChecker(env.decoder());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
-        this.capacity = new Capacity(env.cores());
+        this.starvation =
+                new Starvation(new Timing(settings.failureTimeout()), env.loop().nanoTime());
         this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership.peers()::levels);
         env.transport().admitBy(membership.handshake());
         this.peers = new PeerTransport(address, env, membership.peers(), this::handleOwn);
@@ -144,7 +145,7 @@ public final class Node {
                                     pools,
                                     new ShardMap(cluster.roots()),
                                     membership,
-                                    capacity,
+                                    starvation,
                                     levels,
                                     peers,
                                     relaying.waits());
@@ -272,7 +273,7 @@ public final class Node {
 
     /** Names what tells how much of its cores the machine really gets. */
     public void watchProcessors(Supplier<ProcessorTime> gauge) {
-        capacity.watch(gauge);
+        starvation.watch(gauge);
     }
 
     /** Whether the node has lately taken a shard, and is still working off what its writers had waiting. */

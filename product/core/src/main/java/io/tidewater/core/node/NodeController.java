@@ -14,12 +14,12 @@ import io.tidewater.core.control.buckets.StoreAccess;
 import io.tidewater.core.control.buckets.StoreWaits;
 import io.tidewater.core.control.membership.LevelKeeper;
 import io.tidewater.core.control.membership.Membership;
-import io.tidewater.core.control.placement.Capacity;
 import io.tidewater.core.control.placement.ClusterView;
 import io.tidewater.core.control.placement.Cooldown;
 import io.tidewater.core.control.placement.Placement;
 import io.tidewater.core.control.placement.Placer;
 import io.tidewater.core.control.placement.RoutingTable;
+import io.tidewater.core.control.placement.Starvation;
 import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
@@ -51,7 +51,7 @@ final class NodeController implements Claims.Listener {
     private final Timing timing;
     private final ShardMap map;
     private final Membership membership;
-    private final Capacity capacity;
+    private final Starvation starvation;
     private final LevelKeeper levels;
     private final StoreAccess storeAccess;
     private final StoreWaits storeWaits;
@@ -71,7 +71,6 @@ final class NodeController implements Claims.Listener {
     private long load;
     private long beat;
     private long reviewDueNanos;
-    private long gaugeDueNanos;
     private boolean draining;
     private boolean surveyIsStale;
     private boolean reviewQueued;
@@ -83,7 +82,7 @@ final class NodeController implements Claims.Listener {
             Pools pools,
             ShardMap map,
             Membership membership,
-            Capacity capacity,
+            Starvation starvation,
             LevelKeeper levels,
             Transport peers,
             PeerWaits relayed) {
@@ -95,7 +94,7 @@ final class NodeController implements Claims.Listener {
         this.timing = new Timing(node.settings().failureTimeout());
         this.map = map;
         this.membership = membership;
-        this.capacity = capacity;
+        this.starvation = starvation;
         this.levels = levels;
         this.storeAccess = new StoreAccess(node.env(), timing, membership, node.stalls());
         this.storeWaits = new StoreWaits(node.env(), timing);
@@ -109,7 +108,6 @@ final class NodeController implements Claims.Listener {
         this.shutdownMarks = new ShutdownMarks(membership.highWater());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
-        this.gaugeDueNanos = loop.nanoTime();
         this.self = status();
         this.view = new ClusterView(placer.map(), List.of(self), List.of());
     }
@@ -165,12 +163,12 @@ final class NodeController implements Claims.Listener {
                 mine.run(),
                 startedAtMillis,
                 ++beat,
-                !cooldown.areRecent() && !membership.delay().isLagging() && !isAside(),
+                !cooldown.areRecent() && !membership.delay().isLagging() && !isDrained(),
                 cooldown.areRecent(),
                 membership.partition().explainsSilence() || !recovered().isDone(),
                 draining || membership.partition().isIsolated(),
                 storeAccess.works(),
-                capacity.load(),
+                Placement.capacityFor(node.env().cores()),
                 shards,
                 pools.workers().status(failing),
                 node.stalls()
@@ -187,6 +185,8 @@ final class NodeController implements Claims.Listener {
                 placer.map().number(),
                 load,
                 pools.isFlooded(),
+                membership.delay().hasSpareTime(),
+                starvation.withheld(),
                 peerWaits,
                 membership.peers().latelyFoundDead(),
                 storeWaits.figures(),
@@ -202,8 +202,15 @@ final class NodeController implements Claims.Listener {
         return new ClusterMap.Member(mine.address(), mine.run());
     }
 
-    private boolean isAside() {
+    private boolean isDrained() {
         return placer.map().aside().contains(member());
+    }
+
+    private void coolDown() {
+        Long uploadMillis = storeWaits.uploadMillis();
+        boolean uploadsAreSlow =
+                uploadMillis != null && uploadMillis > timing.suspicion().toMillis();
+        cooldown.follow(isDrained(), starvation.wasStarvedLately() || uploadsAreSlow);
     }
 
     private boolean isPlacer() {
@@ -268,7 +275,7 @@ final class NodeController implements Claims.Listener {
 
     /** Only the placer spreads the news at once, or each map would make every node ping every other. */
     private void mapChanged() {
-        cooldown.follow(isAside());
+        coolDown();
         announceDue |= isPlacer();
         peersChanged();
     }
@@ -298,7 +305,7 @@ final class NodeController implements Claims.Listener {
         membership.tick();
         levels.tick();
         storeAccess.tick();
-        cooldown.follow(isAside());
+        coolDown();
         measure();
         if (view.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
             review();
@@ -308,10 +315,7 @@ final class NodeController implements Claims.Listener {
     }
 
     private void measure() {
-        if (loop.nanoTime() - gaugeDueNanos >= 0) {
-            gaugeDueNanos = loop.nanoTime() + timing.failureTimeout().toNanos();
-            capacity.measure();
-        }
+        starvation.tick(loop.nanoTime());
         long[] writeBytes =
                 claims.served().stream().mapToLong(Shard::writeBytes).sorted().toArray();
         storeWaits.tick(
@@ -321,7 +325,7 @@ final class NodeController implements Claims.Listener {
                 writeBytes.length == 0 ? 0 : writeBytes[writeBytes.length / 2],
                 membership.peers().neighbours());
         storeWaits.measureUploads(
-                isAside() || (isPlacer() && !placer.map().aside().isEmpty()));
+                isDrained() || (isPlacer() && !placer.map().aside().isEmpty()));
         // It fades over ten seconds, since the halves of a shard that has just split begin to count from nothing.
         load = Math.max(
                 load - load / 100,
@@ -335,6 +339,7 @@ final class NodeController implements Claims.Listener {
         });
         peerWaits = membership.latency().sampleWaits();
         if (storeWaits.doubts()
+                || starvation.isStarved()
                 || peerWaits.stream()
                         .anyMatch(wait -> wait.lowMillis() > timing.tick().toMillis())) {
             // In a large cluster their turn for a ping may be seconds away.
@@ -369,7 +374,7 @@ final class NodeController implements Claims.Listener {
     }
 
     private Placement placementOf(ClusterView some) {
-        return new Placement(some, map, node.settings(), routingTable.isAtRest(), placer.spared());
+        return new Placement(some, map, node.settings(), routingTable.isAtRest(), placer.overdue());
     }
 
     private void resurvey() {

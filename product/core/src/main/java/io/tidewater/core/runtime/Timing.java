@@ -19,18 +19,13 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(2L + rank);
     }
 
-    /** After trouble that most nodes shared, their waits and their counts of rows still show it for this long. */
-    public Duration catchingUp() {
-        return failureTimeout.multipliedBy(6);
+    /** An answer to a ping that takes no longer than this is never held against its node. */
+    public Duration harmlessAnswer() {
+        return prompt().multipliedBy(3);
     }
 
-    /** How far a node's rows may fall behind before its shards go to nodes that lack room. */
-    public Duration throughputCheck() {
-        return failureTimeout.multipliedBy(2);
-    }
-
-    /** How long a late node's earlier rate of rows is remembered. */
-    public Duration usualPace() {
+    /** How long a busy node may be the only late one before it is drained. A node that has restarted catches up sooner. */
+    public Duration overdue() {
         return failureTimeout.multipliedBy(25);
     }
 

@@ -22,7 +22,7 @@ public final class KernelTimes {
     private KernelTimes() {}
 
     public static ProcessorTime read() {
-        return read(Path.of("/proc/stat"));
+        return read(Path.of("/proc/stat")).withStopped(StopWatcher.shared().stopped());
     }
 
     static ProcessorTime read(Path file) {
@@ -41,7 +41,7 @@ public final class KernelTimes {
             }
             long worked = Arrays.stream(ticks, 0, STEAL).sum() - ticks[IDLE] - ticks[WAITING_FOR_DISK];
             Duration share = TICK.dividedBy(cores.size() - 1);
-            return new ProcessorTime(share.multipliedBy(worked), share.multipliedBy(ticks[STEAL]));
+            return new ProcessorTime(share.multipliedBy(worked), share.multipliedBy(ticks[STEAL]), Duration.ZERO);
         } catch (IOException | UncheckedIOException | NumberFormatException _) {
             return ProcessorTime.NONE;
         }

@@ -36,7 +36,7 @@ export function nodes(status) {
 function state(node, status) {
   if (!node.store_reachable) return element("span", { class: "bad" }, "no store");
   if (node.draining) return element("span", { class: "second" }, "draining");
-  if (status.aside.includes(node.address)) return element("span", { class: "bad" }, "set aside");
+  if (status.aside.includes(node.address)) return element("span", { class: "bad" }, "drained");
   return element("span", { class: "good" }, node.address === status.placer ? "up, placer" : "up");
 }
 

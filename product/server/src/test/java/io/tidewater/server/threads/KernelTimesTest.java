@@ -21,7 +21,7 @@ class KernelTimesTest {
                         cpu0 300 100 100 4000 500 40 60 200 30 0
                         cpu1 100 0 100 5000 0 0 0 400 0 0
                         intr 12 3
-                        """)).isEqualTo(new ProcessorTime(Duration.ofSeconds(4), Duration.ofSeconds(3)));
+                        """)).isEqualTo(new ProcessorTime(Duration.ofSeconds(4), Duration.ofSeconds(3), Duration.ZERO));
     }
 
     @Test

@@ -27,6 +27,8 @@ public final class Host implements Scheduler {
     private final Wire.Pair link;
     private final Wire.Pair storeLink;
     private long clockErrorMillis;
+    private long pausedAtNanos;
+    private long stoppedNanos;
     private boolean paused;
     private boolean dead;
 
@@ -67,7 +69,7 @@ public final class Host implements Scheduler {
     }
 
     public ProcessorTime processorTime() {
-        return processor == null ? ProcessorTime.NONE : processor.time();
+        return (processor == null ? ProcessorTime.NONE : processor.time()).withStopped(Duration.ofNanos(stoppedNanos));
     }
 
     /** From now on its cores lose this share of the time for which they have work, as a virtual machine's do on a crowded host. */
@@ -98,6 +100,7 @@ public final class Host implements Scheduler {
     }
 
     public void pause() {
+        pausedAtNanos = paused ? pausedAtNanos : world.nowNanos();
         paused = true;
         if (processor != null) {
             processor.stop();
@@ -106,6 +109,7 @@ public final class Host implements Scheduler {
 
     /** Runs all that fell due meanwhile, in order and ahead of anything new. */
     public void wake() {
+        stoppedNanos += paused ? world.nowNanos() - pausedAtNanos : 0;
         paused = false;
         if (processor != null && !dead) {
             processor.resume();

@@ -55,7 +55,9 @@ final class Processor {
 
     ProcessorTime time() {
         return new ProcessorTime(
-                Duration.ofNanos((busyNanos - withheldNanos) / cores), Duration.ofNanos(withheldNanos / cores));
+                Duration.ofNanos((busyNanos - withheldNanos) / cores),
+                Duration.ofNanos(withheldNanos / cores),
+                Duration.ZERO);
     }
 
     void withhold(double share) {

@@ -184,6 +184,23 @@ class HandicapTest {
     }
 
     @Test
+    void aSlowNodeThatPassesEveryTrialIsNotGivenShardsAgain() {
+        var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32);
+        List<Client.Writer> writers =
+                IntStream.range(0, 24).mapToObj(i -> story.open("job-" + i)).toList();
+        story.hold(sentBy(story.owner()).and(story.logging(LogRecord.Append.class)));
+        writers.forEach(writer -> writer.append(1));
+        story.pass(18);
+        long takeovers = story.count(Counters.Count.TAKEOVERS);
+
+        story.pass(40);
+
+        assertThat(story.count(Counters.Count.TAKEOVERS))
+                .as("moves once it is relieved")
+                .isEqualTo(takeovers);
+    }
+
+    @Test
     void aNodeThatStaysSlowIsNotGivenShardsAgainAndAgain() {
         try (var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32)) {
             List<Client.Writer> writers =

@@ -1,7 +1,6 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.table.TableName;
@@ -28,8 +27,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * The placement in a closed loop: real nodes are offered an uneven load, and one that has more than it can carry finds
@@ -108,15 +105,12 @@ class LoadedPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A slow node that is offered over half its capacity passes for a busy one",
-            withExceptions = MultipleFailuresError.class)
     void soIsOneInABusyCluster() {
         offer(0.7, 45);
         Machine slow = Collections.min(loads.keySet(), Comparator.comparing(loads::get));
         trueCapacities.put(slow, CAPACITY / 20);
         offer(0.7, 12);
-        assertSoftly(fault -> fault.assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20));
+        assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
     }
 
     @Test

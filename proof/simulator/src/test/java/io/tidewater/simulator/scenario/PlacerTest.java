@@ -3,6 +3,7 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -11,6 +12,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
@@ -151,20 +153,68 @@ class PlacerTest {
     }
 
     @Test
-    void theLastNodeToCatchUpIsSparedOnlyInProportionToTheTroubleThatAllShared() {
+    void aNodeThatIsBusyCatchingUpIsSparedForHalfAMinute() {
         List<Client.Writer> writers = openWriters();
         Machine slow = story.owner();
+        slow.lagBy(Duration.ofMillis(50));
         story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class)));
-        var others = story.hold(sentBy(slow).negate().and(story.logging(LogRecord.Append.class)));
         var written = appendTo(writers);
-        story.pass(8);
-        others.lift();
 
-        story.pass(8);
+        story.pass(30);
         assertThat(shardsOf(slow)).isEqualTo(SHARDS / 3);
-        story.pass(8);
+        story.pass(6);
         assertThat(shardsOf(slow)).isZero();
         assertThat(written).isCompleted();
+    }
+
+    @Test
+    void aStarvedNodeIsDrainedWithinTwoSecondsAndReturnsOnceItHasMended() {
+        Machine slow = story.owner();
+        slow.crawl(Duration.ofMillis(47), Duration.ofMillis(53));
+        story.pass(2);
+        assertThat(shardsOf(slow)).isZero();
+
+        story.pass(45);
+        assertThat(shardsOf(slow)).isZero();
+        slow.heal();
+        story.pass(15);
+        assertThat(shardsOf(slow)).isEqualTo(SHARDS / 3);
+    }
+
+    @Test
+    void aSinglePauseOrAMildCrawlDrainsNobody() {
+        long takeovers = story.count(Counters.Count.TAKEOVERS);
+        Machine slow = story.owner();
+        slow.pause();
+        story.pass(1);
+        slow.wake();
+        story.pass(2);
+        slow.crawl(Duration.ofMillis(70), Duration.ofMillis(30));
+        story.pass(8);
+
+        assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(takeovers);
+    }
+
+    @Test
+    void noShardMovesToANewNodeWhileCheckpointsWait() {
+        List<TableName> tables = IntStream.range(0, 200)
+                .mapToObj(i -> new TableName("burst", "t" + i))
+                .toList();
+        tables.forEach(table -> story.await(story.client.createTable(table, 1)));
+        story.await(Futures.all(tables.stream()
+                .map(table -> story.client.open(table, "job").thenCompose(writer -> writer.append(1)))
+                .toList()));
+        var uploads = story.hold(sentBy(story.owner()).and(Story.uploading(ToyLake.DATA_SUFFIX)));
+        var receipts = Futures.all(tables.stream().map(story.client::checkpoint).toList());
+        story.untilHit(uploads);
+
+        Machine fresh = story.cluster.addMachine();
+        story.pass(5);
+        assertThat(shardsOf(fresh)).isZero();
+
+        uploads.lift();
+        story.await(receipts);
+        story.until(() -> shardsOf(fresh) == SHARDS / 4);
     }
 
     @Test

@@ -15,12 +15,14 @@ final class Lag {
     private final Scheduler loop;
     private final Timing timing;
     private final List<Probe> probes = new CopyOnWriteArrayList<>();
+    private final Waits waits = new Waits();
     private long laggingUntilNanos;
     private long jammedUntilNanos;
 
     private static final class Probe {
         final Executor queue;
         volatile boolean waiting;
+        volatile long tookNanos;
         long sentNanos;
 
         Probe(Executor queue) {
@@ -44,13 +46,19 @@ final class Lag {
     long tick(long loopNanos) {
         long now = loop.nanoTime();
         long worst = loopNanos;
+        long answered = 0;
         for (Probe probe : probes) {
+            answered = Math.max(answered, probe.tookNanos);
             if (probe.waiting) {
                 worst = Math.max(worst, now - probe.sentNanos);
             } else if (!send(probe, now)) {
                 worst = Long.MAX_VALUE;
             }
         }
+        // A node that is late misses ticks, and each sample stands for those too.
+        long missed = Math.min(loopNanos, timing.failureTimeout().toNanos())
+                / timing.tick().toNanos();
+        waits.sample(Math.max(worst, answered), 1 + missed);
         if (worst > timing.suspicion().toNanos()) {
             // It has to last until a peer has read it in a heartbeat.
             laggingUntilNanos = now + timing.failureTimeout().toNanos();
@@ -66,15 +74,23 @@ final class Lag {
         return loop.nanoTime() - jammedUntilNanos < 0;
     }
 
+    /** Whether tasks have been prompt in every queue for most of the last seconds. */
+    boolean hasSpareTime() {
+        return waits.highMillis() <= timing.prompt().toMillis();
+    }
+
     boolean isLagging() {
         return loop.nanoTime() - laggingUntilNanos < 0;
     }
 
-    private static boolean send(Probe probe, long now) {
+    private boolean send(Probe probe, long now) {
         probe.sentNanos = now;
         probe.waiting = true;
         try {
-            probe.queue.execute(() -> probe.waiting = false);
+            probe.queue.execute(() -> {
+                probe.tookNanos = loop.nanoTime() - now;
+                probe.waiting = false;
+            });
             return true;
         } catch (RejectedExecutionException full) {
             probe.waiting = false;

@@ -31,6 +31,11 @@ public final class OwnDelay {
         lag.watch(queue);
     }
 
+    /** Whether tasks have lately not had to queue for this node's threads. */
+    public boolean hasSpareTime() {
+        return lag.hasSpareTime();
+    }
+
     public boolean isLagging() {
         return lag.isLagging();
     }

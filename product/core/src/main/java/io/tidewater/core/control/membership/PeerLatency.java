@@ -37,6 +37,7 @@ public final class PeerLatency {
         NodeReport report = status == null ? null : status.report();
         if (peer != null && status != null && report != null) {
             boolean explained = report.doubtsStore()
+                    || report.flooded()
                     || report.load() > 2 * ownLoad
                     || status.pool().triggered() > 0
                     || status.shards().stream().anyMatch(shard -> !shard.serving() || shard.problem() != null);

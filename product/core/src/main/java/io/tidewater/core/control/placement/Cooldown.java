@@ -3,23 +3,19 @@ package io.tidewater.core.control.placement;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.runtime.Timing;
 
-/**
- * Whether this node has failed too lately to be given shards. Only shards can show for certain that it has recovered, and their
- * writers pay if it has not, so each setback in a row lengthens the wait. Runs on the loop.
- */
+/** Decides for how long this node takes no shards after it has crashed, lost a claim or been drained. Runs on the loop. */
 public final class Cooldown {
 
-    /** A wait is the failure timeout, doubled. This is the longest after crashes, and the shortest after being slow: 38 s by default. */
-    private static final int DOUBLINGS = 5;
-
-    /** Being slow again doubles it this many more times, to 5 minutes and then 41. */
-    private static final int RELAPSE = 3;
+    /** After crashes the wait is the failure timeout, doubled for each in a row, at most this often: 38 s by default. */
+    private static final int MOST_DOUBLINGS = 5;
 
     private final Scheduler loop;
     private final Timing timing;
     private int doublings;
     private long trustedAtNanos;
     private long troubledNanos;
+    private long drainedNanos;
+    private long onProbationUntilNanos;
     private boolean wasDrained;
 
     public Cooldown(Scheduler loop, Timing timing) {
@@ -27,32 +23,44 @@ public final class Cooldown {
         this.timing = timing;
         this.trustedAtNanos = loop.nanoTime();
         this.troubledNanos = loop.nanoTime();
+        this.onProbationUntilNanos = loop.nanoTime();
     }
 
     /** One restart is routine. More in a row are a crash loop. */
     public void restarted(int times) {
         if (times > 1) {
-            setBack(times, 0, DOUBLINGS);
+            setBack(times);
         }
     }
 
     /** Another node took a shard without asking. */
     public void lostClaim() {
         if (!areRecent()) {
-            setBack(1, 0, DOUBLINGS);
+            setBack(1);
         }
     }
 
-    /** Told at each look whether the map sets this node aside. The placer may take it back early, if it is needed. */
-    public void follow(boolean drained) {
+    /**
+     * Told at each tick whether the map drains this node. If the node can measure its fault without shards, the placer will see the
+     * fault end, so a short wait is enough. Otherwise only writers can find out whether it has mended, so it waits long. It also
+     * waits long if it was drained a short while ago. The placer may take it back early, if the others need it.
+     */
+    public void follow(boolean drained, boolean faultShows) {
+        long now = loop.nanoTime();
+        long longWait = timing.deadNodeExpiry().toNanos();
         if (drained && !wasDrained) {
-            setBack(RELAPSE, DOUBLINGS, DOUBLINGS + 2 * RELAPSE);
+            drainedNanos = now;
+            trustedAtNanos = now + longWait;
         } else if (wasDrained && !drained) {
-            trustedAtNanos = loop.nanoTime();
+            trustedAtNanos = now;
+            onProbationUntilNanos = now + longWait;
+        }
+        if (drained && faultShows && drainedNanos - onProbationUntilNanos >= 0) {
+            trustedAtNanos = drainedNanos + (timing.failureTimeout().toNanos() << MOST_DOUBLINGS);
         }
         wasDrained = drained;
-        if (wasDrained || areRecent()) {
-            troubledNanos = loop.nanoTime();
+        if (drained || areRecent()) {
+            troubledNanos = now;
         }
     }
 
@@ -60,10 +68,10 @@ public final class Cooldown {
         return loop.nanoTime() - trustedAtNanos < 0;
     }
 
-    private void setBack(int more, int least, int most) {
+    private void setBack(int more) {
         boolean inARow =
                 loop.nanoTime() - troubledNanos < timing.deadNodeExpiry().toNanos();
-        doublings = Math.clamp((inARow ? doublings : 0L) + more, least, most);
+        doublings = Math.min((inARow ? doublings : 0) + more, MOST_DOUBLINGS);
         trustedAtNanos = loop.nanoTime() + (timing.failureTimeout().toNanos() << doublings);
     }
 }

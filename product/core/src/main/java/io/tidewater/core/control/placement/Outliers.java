@@ -6,12 +6,12 @@ import io.tidewater.core.control.membership.Peers;
 import io.tidewater.core.control.membership.Ring;
 import io.tidewater.core.control.membership.Waits;
 import io.tidewater.core.format.ClusterMap;
-import io.tidewater.core.format.ShardId;
 import io.tidewater.core.runtime.Timing;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -19,8 +19,18 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Which nodes are much slower than their peers, as a pure function of their reports. A node's <em>low</em> wait is held against
- * the <em>high</em> wait of the middle node. So trouble that comes by turns, or that most nodes share, singles nobody out.
+ * Decides from the nodes' reports which of them should be drained. Draining helps only if the node is at fault. If it is merely
+ * full, its shards would make the next node full. So there are three cases:
+ *
+ * <ul>
+ *   <li>Its machine starves it ({@link Starvation}). It is drained within a second.
+ *   <li>It is <em>late</em>, though its threads have time to spare, so the fault is in a link. It is drained within five seconds.
+ *   <li>It is late and its threads are busy. That usually passes, so it is drained only once it is <em>overdue</em>: it has long
+ *       been the only late node.
+ * </ul>
+ *
+ * <p>Each test compares the node's <em>low</em> figure of the last seconds with the median node's <em>high</em> one. So trouble
+ * that comes by turns, or that most nodes share, singles nobody out. This class is a pure function, with no clock.
  */
 final class Outliers {
 
@@ -29,10 +39,8 @@ final class Outliers {
     /** Less than this share of its capacity explains no wait. */
     private static final double SLIGHT_USE = 0.01;
 
-    private static final double MOST_SHARES = 1.4;
-
-    /** In a large cluster some node is always late. Any more, and the outliers are only the first to be full. */
-    private static final double STRAGGLERS = 0.05;
+    /** Equal loads measure up to this far apart. */
+    private static final double NOISE = 1.1;
 
     private record Wait(long low, long high) {}
 
@@ -40,19 +48,19 @@ final class Outliers {
     private final ClusterMap map;
     private final Timing timing;
     private final List<NodeStatus> able;
-    private final List<NodeReport> reports;
     private final Map<String, Wait> answers = new HashMap<>();
     private final Map<Integer, Long> usualWrites;
     private final Wait usualAnswer;
     private final double usualUse;
-    private final double usualShare;
+    private final double usualLastingUse;
+    private final int usualWithheld;
 
     Outliers(ClusterView view, Timing timing) {
         this.view = view;
         this.map = view.map();
         this.timing = timing;
         this.able = view.live().stream().filter(Peers::isAble).toList();
-        this.reports =
+        List<NodeReport> reports =
                 able.stream().flatMap(node -> Stream.ofNullable(node.report())).toList();
         Map<String, List<NodeReport.PeerWait>> seen = reports.stream()
                 .flatMap(report -> report.peers().stream())
@@ -73,7 +81,13 @@ final class Outliers {
                 Waits.middle(working.stream().map(node -> answersOf(node).low()), 0L),
                 Waits.middle(working.stream().map(node -> answersOf(node).high()), 0L));
         usualUse = Waits.middle(working.stream().map(Outliers::useOf), 0.0);
-        usualShare = Waits.middle(working.stream().map(Outliers::shareOf), 0.0);
+        usualLastingUse = Waits.middle(working.stream().map(Outliers::lastingUseOf), 0.0);
+        // A node that is known only by its heartbeat may be too starved to report.
+        usualWithheld = Waits.middle(
+                working.stream()
+                        .map(node ->
+                                node.report() == null ? 100 : withheldFrom(node).highPercent()),
+                0);
         usualWrites = working.stream()
                 .flatMap(Outliers::writesOf)
                 .collect(Collectors.groupingBy(
@@ -93,19 +107,17 @@ final class Outliers {
     /**
      * The nodes that should have no shards. They are about a third at most, so the rest carry one and a half shares.
      *
-     * @param spared may look like outliers, but their work would sink others: see {@link ThroughputCheck}
+     * @param overdue the address of the {@link #onlyLateNode}, if it has been that for long
      */
-    List<ClusterMap.Member> aside(Set<String> spared) {
+    List<ClusterMap.Member> drained(Set<String> overdue) {
         boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
-        List<NodeStatus> found = able.stream()
-                .filter(node -> !mostAreSlow && !spared.contains(node.address()))
-                .filter(node -> !map.drains(node) && isOutlier(node))
-                .toList();
+        Stream<NodeStatus> found = able.stream()
+                .filter(node -> !mostAreSlow && !map.drains(node))
+                .filter(node -> isStarved(node) || hasFaultyLink(node) || overdue.contains(node.address()));
         Stream<ClusterMap.Member> judged = Stream.concat(
-                        able.stream().filter(node -> map.drains(node) && !hasRecovered(node, needed)),
-                        affordable(found))
+                        able.stream().filter(node -> map.drains(node) && !hasRecovered(node, needed)), found)
                 .limit(mostToSpare())
                 .map(ClusterMap.Member::of);
         // A slow node that falls silent or loses the store for a moment has not recovered.
@@ -121,42 +133,40 @@ final class Outliers {
         return Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3));
     }
 
-    /**
-     * The outliers that the cluster can do without. Near its capacity a little more work makes a node many times slower, so some
-     * node always stands out, and emptying it makes the next. A cluster without room therefore gives up one node on suspicion,
-     * and beyond that only those that hardly serve. Room is told by waits, since a node can be full far below its rating.
-     */
-    private Stream<NodeStatus> affordable(List<NodeStatus> outliers) {
-        long withoutRoom = able.stream()
-                .filter(node -> !map.drains(node) && !outliers.contains(node) && !hasRoom(node))
-                .count();
-        if (!areTooMany(withoutRoom)) {
-            return outliers.stream();
-        }
-        int onSuspicion = able.stream().anyMatch(map::drains) ? 0 : 1;
-        return Stream.concat(
-                        outliers.stream().limit(onSuspicion), outliers.stream().filter(this::hardlyServes))
-                .distinct();
+    private boolean isStarved(NodeStatus node) {
+        return withheldFrom(node).lowPercent() > Math.max(Starvation.STARVED_PERCENT, 2 * usualWithheld);
     }
 
-    /** Whether so many nodes without room leave the cluster without. */
-    boolean areTooMany(long withoutRoom) {
-        return withoutRoom > STRAGGLERS * able.size();
+    /** Too much load can fill a link too, so a node that has much of it, and more than the others, is left to the levelling. */
+    private boolean hasFaultyLink(NodeStatus node) {
+        NodeReport report = node.report();
+        return report != null
+                && report.spareTime()
+                && isLate(node)
+                && useOf(node) <= Math.max(Placement.FREE_LOAD, NOISE * usualUse)
+                && lastingUseOf(node) <= Math.max(Placement.FREE_LOAD, NOISE * usualLastingUse);
     }
 
-    boolean hasRoom(NodeStatus node) {
-        return !node.lagging()
-                && !isFull(node)
-                && answersOf(node).high() <= timing.prompt().toMillis();
+    /** A node that is late while no other is late or drained, and that has no load to explain it. */
+    Optional<String> onlyLateNode() {
+        List<NodeStatus> late =
+                able.stream().filter(node -> map.drains(node) || isLate(node)).toList();
+        return late.stream()
+                .filter(node -> late.size() == 1 && !map.drains(node))
+                .filter(node -> lastingUseOf(node) <= Math.clamp(2 * usualLastingUse, SLIGHT_USE, 1))
+                .map(NodeStatus::address)
+                .findFirst();
     }
 
-    private boolean hardlyServes(NodeStatus node) {
-        return mostlyWaitsOver(timing.failureTimeout(), node);
+    private boolean isLate(NodeStatus node) {
+        return standsOut(answersOf(node).low(), timing.harmlessAnswer(), usualAnswer.high())
+                || (node.shards().size() > 1 && inMostLogs(node, this::standsOut));
     }
 
     /** The figures by which a node is judged, for an operator. */
     String describe(NodeStatus node) {
-        return "it answers in " + answersOf(node).low() + " ms, against " + usualAnswer.high()
+        return "its machine withholds " + withheldFrom(node).lowPercent() + "% of its processor time, against "
+                + usualWithheld + "%; it answers in " + answersOf(node).low() + " ms, against " + usualAnswer.high()
                 + writesOf(node)
                         .filter(wait -> wait.logs() > 0)
                         .map(wait -> "; it writes to bucket number " + wait.bucket() + " in " + wait.lowMillis()
@@ -175,39 +185,20 @@ final class Outliers {
      * heartbeats, which hold no report, so the worst waits of all show in no figure.
      */
     boolean isBehind(NodeStatus node) {
-        return mostlyWaitsOver(timing.suspicion(), node) || (node.lagging() && node.report() == null);
-    }
-
-    private boolean mostlyWaitsOver(Duration time, NodeStatus node) {
-        long limit = time.toMillis();
-        return answersOf(node).low() > limit || inMostLogs(node, wait -> wait.lowMillis() > limit);
+        long limit = timing.suspicion().toMillis();
+        return answersOf(node).low() > limit
+                || inMostLogs(node, wait -> wait.lowMillis() > limit)
+                || (node.lagging() && node.report() == null);
     }
 
     /** Whether it has begun to stand out. Two nodes that turn slow together are seldom found in the same tick. */
     boolean mayBeNext(NodeStatus node) {
-        return standsOut(answersOf(node).high(), harmlessAnswer(), usualAnswer.high());
-    }
-
-    /**
-     * The ping delay below which a node is never called slow. It is longer in a cluster of two, where the only witness would have
-     * to take all the load.
-     */
-    private Duration harmlessAnswer() {
-        return able.size() > 2 ? timing.prompt().multipliedBy(3) : timing.suspicion();
+        return standsOut(answersOf(node).high(), timing.harmlessAnswer(), usualAnswer.high())
+                || withheldFrom(node).highPercent() > Math.max(Starvation.STARVED_PERCENT, 2 * usualWithheld);
     }
 
     boolean areMost(Predicate<NodeStatus> test) {
         return 2 * able.stream().filter(test).count() > able.size();
-    }
-
-    /** A node that is slow because it has more work than the rest is left to the levelling. Its shards would sink any other. */
-    boolean isOutlier(NodeStatus node) {
-        boolean busier =
-                useOf(node) > Math.max(SLIGHT_USE, TIMES_SLOWER * usualUse) || shareOf(node) > MOST_SHARES * usualShare;
-        boolean answersLate =
-                !busier && !isSurging(node) && standsOut(answersOf(node).low(), harmlessAnswer(), usualAnswer.high());
-        boolean writesLate = node.shards().size() > 1 && inMostLogs(node, this::standsOut);
-        return (answersLate || writesLate) && useOf(node) <= Placement.FREE_LOAD;
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
@@ -217,7 +208,8 @@ final class Outliers {
         NodeReport report = node.report();
         return report != null
                 && report.map() >= map.number()
-                && !isOutlier(node)
+                && !isLate(node)
+                && !mayBeNext(node)
                 && (needed || !node.failedLately())
                 && !standsOut(answersOf(node).high(), timing.prompt(), needed ? 0 : usualAnswer.low())
                 && uploadOf(node).anyMatch(millis -> !standsOut(millis, timing.suspicion(), usualUpload));
@@ -252,26 +244,22 @@ final class Outliers {
         return Stream.ofNullable(node.report()).flatMap(report -> Stream.ofNullable(report.uploadMillis()));
     }
 
+    static NodeReport.Withheld withheldFrom(NodeStatus node) {
+        NodeReport report = node.report();
+        return report == null || report.withheld() == null ? NodeReport.Withheld.NOTHING : report.withheld();
+    }
+
+    /** The share of its capacity that it has been offered over half a minute. It is steadier, but slow to rise. */
+    private static double lastingUseOf(NodeStatus node) {
+        return node.shards().stream()
+                        .mapToDouble(shard -> (double) shard.load())
+                        .sum()
+                / Placement.capacityOf(node);
+    }
+
+    /** The share of its capacity that it is offered just now. */
     private static double useOf(NodeStatus node) {
         NodeReport report = node.report();
         return report == null ? 0 : (double) report.load() / Placement.capacityOf(node);
-    }
-
-    /** In a flood some node is the latest, and the others have no more room than it has. */
-    private static boolean isSurging(NodeStatus node) {
-        double lasting = node.shards().stream()
-                .mapToDouble(shard -> (double) shard.load())
-                .sum();
-        NodeReport report = node.report();
-        return (report != null && report.flooded())
-                || useOf(node) > Math.max(SLIGHT_USE, 2 * lasting / Placement.capacityOf(node));
-    }
-
-    /** Its part of the hash space for its size, in units that serve only to compare nodes. */
-    private static double shareOf(NodeStatus node) {
-        return node.shards().stream()
-                        .mapToDouble(shard -> ShardId.shareOf(shard.id(), 1))
-                        .sum()
-                / Placement.capacityOf(node);
     }
 }

@@ -159,13 +159,13 @@ public final class Placement {
      * Works out the placement.
      *
      * @param atRest lately no shard has changed hands, and the load has not risen
-     * @param spared the nodes that keep their shards, however late they answer
+     * @param overdue see {@link Placer#overdue}
      */
-    public Placement(ClusterView last, ShardMap known, Settings settings, boolean atRest, Set<String> spared) {
+    public Placement(ClusterView last, ShardMap known, Settings settings, boolean atRest, Set<String> overdue) {
         var outliers = new Outliers(last, new Timing(settings.failureTimeout()));
         ClusterMap map = last.map();
         this.view = new ClusterView(
-                new ClusterMap(map.number(), map.placer(), map.shards(), outliers.aside(spared)),
+                new ClusterMap(map.number(), map.placer(), map.shards(), outliers.drained(overdue)),
                 last.live(),
                 last.silent());
         this.shards = known.shards().stream().map(ShardId::name).toList();
@@ -438,7 +438,7 @@ public final class Placement {
     }
 
     /** The load that would keep a node with so many cores busy. */
-    static long capacityFor(int cores) {
+    public static long capacityFor(int cores) {
         return LOAD_PER_CORE * Math.min(cores, MOST_USEFUL_CORES);
     }
 

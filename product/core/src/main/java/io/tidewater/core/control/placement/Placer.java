@@ -32,7 +32,9 @@ public final class Placer {
     private final MapStore maps;
     private final Stalls stalls;
     private final Runnable onNewMap;
-    private final ThroughputCheck throughputCheck;
+    private Optional<String> onlyLateNode = Optional.empty();
+    private long lateSinceNanos;
+    private long unstarvedNanos;
     private long attendedNanos;
     private Stalls.@Nullable Work work;
 
@@ -43,21 +45,34 @@ public final class Placer {
         this.stalls = stalls;
         this.onNewMap = onNewMap;
         this.attendedNanos = loop.nanoTime();
-        this.throughputCheck = new ThroughputCheck(timing, loop.nanoTime());
+        this.unstarvedNanos = loop.nanoTime();
     }
 
     public ClusterMap map() {
         return maps.newest();
     }
 
-    /** The nodes that keep their shards, however late they answer. */
-    public Set<String> spared() {
-        return throughputCheck.spared();
+    /** The node that has long been the only late one, if there is such a node. It is drained although it is busy. */
+    public Set<String> overdue() {
+        return onlyLateNode
+                .filter(_ -> loop.nanoTime() - lateSinceNanos > timing.overdue().toNanos())
+                .map(Set::of)
+                .orElse(Set.of());
+    }
+
+    private void noteLateNode(NodeStatus self, ClusterView view) {
+        Optional<String> late = judgesIn(view).anyMatch(self.address()::equals)
+                ? new Outliers(view, timing).onlyLateNode()
+                : Optional.empty();
+        if (!late.equals(onlyLateNode)) {
+            onlyLateNode = late;
+            lateSinceNanos = loop.nanoTime();
+        }
     }
 
     /** Takes one look. The placement is worked out only if this node is to write it. */
     public void review(NodeStatus self, ClusterView view, Supplier<Placement> placement) {
-        throughputCheck.review(view, loop.nanoTime());
+        noteLateNode(self, view);
         long heard = view.live().stream()
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .mapToLong(NodeReport::map)
@@ -68,13 +83,25 @@ public final class Placer {
         }
         if (maps.isBehind(heard)) {
             await(maps.catchUp(heard));
-        } else if (isMyTurn(self, view)) {
+        } else if (hasFreshNews(self) && isMyTurn(self, view)) {
             ClusterMap last = view.map();
             ClusterMap next = placement.get().toMap(self);
             if (!next.saysTheSameAs(last)) {
                 await(maps.write(next).thenRun(() -> tellOfChange(view, next)));
             }
         }
+    }
+
+    /**
+     * A node that has just begun to starve hears its peers late. If they are starving too, their last reports still show them sound,
+     * and it would drain whoever is heard first. So it decides nothing until every node has had time to report.
+     */
+    private boolean hasFreshNews(NodeStatus self) {
+        if (Outliers.withheldFrom(self).highPercent() <= Starvation.STARVED_PERCENT) {
+            unstarvedNanos = loop.nanoTime();
+            return true;
+        }
+        return loop.nanoTime() - unstarvedNanos > timing.storeTimeout().toNanos();
     }
 
     /** A placer that has failed or is slow is followed by its first neighbour. If that does not act, the others do in turn. */
@@ -93,7 +120,7 @@ public final class Placer {
         return placer.get().equals(self)
                 || (deputy
                         && new Outliers(view, timing)
-                                .aside(spared())
+                                .drained(overdue())
                                 .contains(view.map().placer()));
     }
 

@@ -6,6 +6,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeReport;
 import io.tidewater.api.cluster.NodeReport.BucketWait;
 import io.tidewater.api.cluster.NodeReport.PeerWait;
+import io.tidewater.api.cluster.NodeReport.Withheld;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.PoolStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
@@ -28,7 +29,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement's rule, applied again and again to a model of a cluster. */
@@ -47,9 +47,9 @@ class PlacementTest {
     private final Map<String, Long> uploads = new HashMap<>();
     private final Map<String, Long> epochs = new HashMap<>();
     private final ShardMap known = new ShardMap(ROOTS);
-    private int surge = 1;
-    private boolean flooded;
-    private final Set<String> catchingUp = new HashSet<>();
+    private final Set<String> busy = new HashSet<>();
+    private final Set<String> overdue = new HashSet<>();
+    private final Map<String, Withheld> withheld = new HashMap<>();
     private final Set<String> lagging = new HashSet<>();
     private final Set<String> knownByHeartbeat = new HashSet<>();
     private ClusterMap map = ClusterMap.empty(0);
@@ -253,40 +253,57 @@ class PlacementTest {
     }
 
     @Test
-    void norIsTheFirstToBeLateInAFlood() {
-        growTo(3);
-        known.shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 100));
-        answerIn(150, "n1");
-        assertThat(destinations()).hasSize(4);
-
-        surge = 3;
-        assertThat(destinations()).isEmpty();
-    }
-
-    @Test
-    void norIsTheLatestInAFloodThatHasBecomeTheUsualLoad() {
-        growTo(3);
-        answerIn(150, "n1");
-        flooded = true;
-
-        assertThat(destinations()).isEmpty();
-    }
-
-    @Test
-    void ofTwoNodesOneIsEmptiedOnlyIfItIsFarBehind() {
-        growTo(2);
-        answerIn(150, "n1");
-        assertThat(destinations()).isEmpty();
-
-        answerIn(1_000, "n1");
-        assertThat(destinations()).hasSize(6);
-    }
-
-    @Test
-    void norIsTheLastToCatchUpAfterwards() {
+    void aLateNodeWhoseThreadsAreBusyIsDrainedOnlyOnceItIsOverdue() {
         growTo(5);
-        catchingUp.add("n3");
+        busy.add("n3");
         answerIn(3_000, "n3");
+        assertThat(settle(false)).isZero();
+
+        outliers().onlyLateNode().ifPresent(overdue::add);
+        assertThat(destinations()).hasSameSizeAs(owned.get("n3"));
+    }
+
+    @Test
+    void aBusyNodeIsNeverOverdueWhileAnotherIsLateOrDrainedOrItsLoadExplainsIt() {
+        growTo(12);
+        busy.addAll(List.of("n1", "n2"));
+        answerIn(300, "n1", "n2");
+        assertThat(outliers().onlyLateNode()).isEmpty();
+
+        answers.remove("n2");
+        assertThat(outliers().onlyLateNode()).contains("n1");
+
+        loadByPosition.put(owned.get("n1").getFirst().start(), CAPACITY / 4);
+        assertThat(outliers().onlyLateNode()).isEmpty();
+
+        loadByPosition.clear();
+        withheld.put("n5", new Withheld(60, 60));
+        write();
+        assertThat(outliers().onlyLateNode()).isEmpty();
+    }
+
+    @Test
+    void aStarvedNodeIsDrainedThoughItIsPromptBusyAndHasTheMostLoad() {
+        growTo(3);
+        busy.add("n1");
+        loadByPosition.put(owned.get("n1").getFirst().start(), CAPACITY / 2);
+        withheld.put("n1", new Withheld(30, 100));
+        assertThat(destinations()).isEmpty();
+
+        withheld.put("n1", new Withheld(55, 65));
+        assertThat(settle(false)).isEqualTo(4);
+
+        withheld.put("n1", new Withheld(0, 65));
+        assertThat(settle(false)).isZero();
+        withheld.clear();
+        assertThat(settle(false)).isPositive();
+    }
+
+    @Test
+    void theFirstNodeToReportWhatAllMachinesSufferIsNotDrained() {
+        growTo(5);
+        owned.keySet().forEach(node -> withheld.put(node, new Withheld(0, 50)));
+        withheld.put("n3", new Withheld(60, 60));
 
         assertThat(settle(false)).isZero();
     }
@@ -304,21 +321,10 @@ class PlacementTest {
     }
 
     @Test
-    void aNodeThatLagsHasNoRoomThoughNoWatcherHasAFigureForIt() {
-        growTo(5);
-        lagging.add("n3");
-
-        assertThat(statuses())
-                .filteredOn(outliers()::hasRoom)
-                .map(NodeStatus::address)
-                .hasSize(4)
-                .doesNotContain("n3");
-    }
-
-    @Test
     void aNodeThatIsSlowWithTwiceItsShareIsLevelledAndNotEmptied() {
         growTo(5);
         owned.get("n3").addAll(owned.remove("n4"));
+        busy.add("n3");
         answerIn(300, "n3");
 
         assertThat(destinations()).hasSize(1);
@@ -432,34 +438,6 @@ class PlacementTest {
         assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1", "n2", "n3");
     }
 
-    @Test
-    void aClusterWithoutRoomEmptiesOneOutlierAndThenOnlyNodesThatHardlyServe() {
-        growTo(12);
-        List.of("n8", "n9").forEach(node -> answers.put(node, new PeerWait(node, 5, 30)));
-        answerIn(300, "n1", "n2", "n3");
-        settle(false);
-        answers.remove("n1");
-        failedLately.add("n1");
-        settle(false);
-        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1");
-
-        answerIn(2_000, "n4");
-        writes.put("n5", List.of(new BucketWait(0, 4, 2_000, 2_400)));
-        write();
-        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1", "n4", "n5");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, 3", "2, 1"})
-    void aLargeClusterLacksRoomOnceOverATwentiethOfItsOtherNodesAreLate(int late, int emptied) {
-        growTo(24);
-        IntStream.range(10, 10 + late).forEach(index -> answers.put("n" + index, new PeerWait("n" + index, 5, 30)));
-        answerIn(300, "n1", "n2", "n3");
-        write();
-
-        assertThat(map.aside()).hasSize(emptied);
-    }
-
     private void answerIn(long millis, String... nodes) {
         List.of(nodes).forEach(node -> answers.put(node, new PeerWait(node, millis, millis)));
     }
@@ -478,7 +456,7 @@ class PlacementTest {
     }
 
     private Placement placement(boolean atRest) {
-        return new Placement(view(), known, Settings.defaults(), atRest, catchingUp);
+        return new Placement(view(), known, Settings.defaults(), atRest, overdue);
     }
 
     private List<String> destinations() {
@@ -496,7 +474,7 @@ class PlacementTest {
         int changes = 0;
         for (int round = 0; round < 1_000; round++) {
             ClusterView before = view();
-            map = new Placement(before, known, Settings.defaults(), atRest, catchingUp)
+            map = new Placement(before, known, Settings.defaults(), atRest, overdue)
                     .toMap(before.live().getFirst());
             if (map.saysTheSameAs(before.map()) && map.shards().stream().allMatch(place -> place.movesFrom() == 0)) {
                 return changes;
@@ -586,8 +564,10 @@ class PlacementTest {
         List<ShardId> shards = owned.get(node);
         return new NodeReport(
                 map.number(),
-                surge * shards.stream().flatMapToLong(this::loadsIn).sum(),
-                flooded,
+                shards.stream().flatMapToLong(this::loadsIn).sum(),
+                false,
+                !busy.contains(node),
+                withheld.get(node),
                 answers.values().stream()
                         .filter(wait -> !wait.address().equals(node))
                         .toList(),

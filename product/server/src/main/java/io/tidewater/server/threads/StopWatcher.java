@@ -1,0 +1,68 @@
+package io.tidewater.server.threads;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Adds up the time for which this process is kept from running, whether by a signal, other programs or its virtual machine's host.
+ * A thread sleeps briefly again and again, and notes when it wakes late. The process's own collector, threads or CPU quota can
+ * wake it late too, so time in which the process used its cores does not count. Thread-safe.
+ */
+public final class StopWatcher {
+    private static final long SLEEP_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** A shorter gap between two looks may be only the sleep and the kernel's time slices. */
+    private static final long LEAST_GAP_NANOS = 2 * SLEEP_NANOS;
+
+    private final LongSupplier clock;
+    private final LongSupplier usedNanosPerCore;
+    private long lookedNanos;
+    private long usedNanos;
+    private long stoppedNanos;
+
+    StopWatcher(LongSupplier clock, LongSupplier usedNanosPerCore) {
+        this.clock = clock;
+        this.usedNanosPerCore = usedNanosPerCore;
+        this.lookedNanos = clock.getAsLong();
+        this.usedNanos = usedNanosPerCore.getAsLong();
+    }
+
+    /** The watcher of this process, whose thread starts at the first call. */
+    public static StopWatcher shared() {
+        return Shared.WATCHER;
+    }
+
+    private static final class Shared {
+        static final StopWatcher WATCHER = start();
+    }
+
+    private static StopWatcher start() {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        int cores = Runtime.getRuntime().availableProcessors();
+        var watcher = new StopWatcher(System::nanoTime, () -> system.getProcessCpuTime() / cores);
+        Thread.ofPlatform().name("stop-watcher").daemon().start(() -> {
+            while (true) {
+                LockSupport.parkNanos(SLEEP_NANOS);
+                watcher.stopped();
+            }
+        });
+        return watcher;
+    }
+
+    /** The total so far. Each call is a look of its own, so the total includes a stop that has only just ended. */
+    public synchronized Duration stopped() {
+        long now = clock.getAsLong();
+        long used = usedNanosPerCore.getAsLong();
+        long gap = now - lookedNanos;
+        if (gap > LEAST_GAP_NANOS) {
+            // On average, a stop begins halfway through a sleep.
+            stoppedNanos += Math.max(0, gap - Math.max(SLEEP_NANOS / 2, used - usedNanos));
+        }
+        lookedNanos = now;
+        usedNanos = used;
+        return Duration.ofNanos(stoppedNanos);
+    }
+}
