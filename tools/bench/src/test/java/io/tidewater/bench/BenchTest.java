@@ -106,6 +106,25 @@ class BenchTest {
                 .containsExactly("crawl 0", "blob_crawl null", "link 0", "link 1", "join 1", "roll 1");
     }
 
+    /** A small form of {@code workloads/slow-node.json}. The crawl outlasts the run, so all work must end in spite of it. */
+    @Test
+    void aNodeThatCrawlsIsDrainedAndEveryCheckpointEnds() throws IOException {
+        Path workload = write("""
+                'duration_s': 6, 'nodes': 3, 'rows_per_s': 200,
+                'checkpoints': [{'at_s': 1, 'every_s': 1, 'count': 4, 'pick': 'uniform', 'read': {'share': 1}}],
+                'faults': [{'at_s': 0.5, 'kind': 'crawl', 'node': 1, 'run_ms': 20, 'stop_ms': 80, 'for_s': 600}]""", "");
+        Path kept = dir.resolve("kept");
+
+        Report report =
+                Bench.run(BenchOptions.builder(workload).nodeCores(0).keep(kept).build(), _ -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.rowsAcknowledged()).isEqualTo(1200);
+        assertThat(report.checkpointMs().count()).isEqualTo(20);
+        assertThat(Files.readString(kept.resolve("node-0.log")) + Files.readString(kept.resolve("node-2.log")))
+                .contains("cannot keep up while others can");
+    }
+
     @Test
     void aFaultOfABucketThatTheClusterLacksIsRefused() throws IOException {
         Path workload = write("'faults': [{'at_s': 0, 'kind': 'link', 'node': 0, 'bucket': 1, 'for_s': 1}]", "");

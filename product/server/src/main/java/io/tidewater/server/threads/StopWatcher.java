@@ -1,15 +1,17 @@
 package io.tidewater.server.threads;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
  * Adds up the time for which this process is kept from running, whether by a signal, other programs or its virtual machine's host.
  * A thread sleeps briefly again and again, and notes when it wakes late. The process's own collector, threads or CPU quota can
- * wake it late too, so time in which the process used its cores does not count. Thread-safe.
+ * wake it late too, so time in which the process collected garbage or used its cores does not count. Thread-safe.
  */
 public final class StopWatcher {
     private static final long SLEEP_NANOS = Duration.ofMillis(10).toNanos();
@@ -18,16 +20,17 @@ public final class StopWatcher {
     private static final long LEAST_GAP_NANOS = 2 * SLEEP_NANOS;
 
     private final LongSupplier clock;
-    private final LongSupplier usedNanosPerCore;
+    private final LongSupplier ownNanos;
     private long lookedNanos;
     private long usedNanos;
     private long stoppedNanos;
 
-    StopWatcher(LongSupplier clock, LongSupplier usedNanosPerCore) {
+    /** @param ownNanos a running total of the time that the process has filled by itself */
+    StopWatcher(LongSupplier clock, LongSupplier ownNanos) {
         this.clock = clock;
-        this.usedNanosPerCore = usedNanosPerCore;
+        this.ownNanos = ownNanos;
         this.lookedNanos = clock.getAsLong();
-        this.usedNanos = usedNanosPerCore.getAsLong();
+        this.usedNanos = ownNanos.getAsLong();
     }
 
     /** The watcher of this process, whose thread starts at the first call. */
@@ -42,7 +45,11 @@ public final class StopWatcher {
     private static StopWatcher start() {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         int cores = Runtime.getRuntime().availableProcessors();
-        var watcher = new StopWatcher(System::nanoTime, () -> system.getProcessCpuTime() / cores);
+        // The beans that count whole cycles count time in which the program goes on running.
+        List<GarbageCollectorMXBean> pauses = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .toList();
+        var watcher = new StopWatcher(System::nanoTime, () -> system.getProcessCpuTime() / cores + nanosIn(pauses));
         Thread.ofPlatform().name("stop-watcher").daemon().start(() -> {
             while (true) {
                 LockSupport.parkNanos(SLEEP_NANOS);
@@ -52,10 +59,18 @@ public final class StopWatcher {
         return watcher;
     }
 
+    private static long nanosIn(List<GarbageCollectorMXBean> pauses) {
+        long millis = 0;
+        for (GarbageCollectorMXBean collector : pauses) {
+            millis += collector.getCollectionTime();
+        }
+        return millis * 1_000_000;
+    }
+
     /** The total so far. Each call is a look of its own, so the total includes a stop that has only just ended. */
     public synchronized Duration stopped() {
         long now = clock.getAsLong();
-        long used = usedNanosPerCore.getAsLong();
+        long used = ownNanos.getAsLong();
         long gap = now - lookedNanos;
         if (gap > LEAST_GAP_NANOS) {
             // On average, a stop begins halfway through a sleep.
