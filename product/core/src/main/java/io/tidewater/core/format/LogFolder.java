@@ -76,7 +76,12 @@ public record LogFolder(String shard, @Nullable Integer bucket) {
     }
 
     public String uploads(long epoch) {
-        return under(Keys.UPLOADS) + epoch + "/";
+        return uploads() + epoch + "/";
+    }
+
+    /** The uploads of every epoch. */
+    public String uploads() {
+        return under(Keys.UPLOADS);
     }
 
     private String under(String top) {

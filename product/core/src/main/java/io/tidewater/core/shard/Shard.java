@@ -151,8 +151,9 @@ public final class Shard {
         new LogMover(context).start();
         leases.rows().liesIn(bucket());
         context.log().onMove(() -> leases.rows().liesIn(bucket()));
-        new TrashCollector(context).start();
-        new OrphanSweeper(context).start();
+        var trash = new TrashCollector(context);
+        trash.start();
+        new OrphanSweeper(context, trash).start();
         context.chores().repeat(context.settings().sweepInterval(), context::lookForSuccessor);
         new AncestorCleaner(context).start();
         var backpressure = new Backpressure(context, leases.rows(), mergeTrigger);

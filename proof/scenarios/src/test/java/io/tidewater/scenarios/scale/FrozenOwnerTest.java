@@ -19,6 +19,7 @@ import io.tidewater.client.http.HttpTransport;
 import io.tidewater.cluster.Member;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.UploadKey;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.shard.state.ShardState;
@@ -206,13 +207,18 @@ class FrozenOwnerTest {
         }
     }
 
-    /** Until the old epoch has had its last sweep, the trash is empty, and the log is trimmed past the takeover. */
+    /** Until the old epoch has been swept, and no orphan of it is left, the trash is empty, and the log is trimmed past the takeover. */
     private void awaitCleanUpOf(ShardState old) {
         String uploads = Keys.uploadsOf(old.shard(), old.epoch());
         until(
-                "the old epoch is forgotten",
+                "the old epoch's orphans are gone",
                 () -> state().ledger().epochs().stream()
-                        .noneMatch(epoch -> epoch.uploads().equals(uploads)));
+                        .filter(epoch -> epoch.uploads().equals(uploads))
+                        .allMatch(epoch -> epoch.swept()
+                                && await(rig.store().list(Keys.UPLOADS)).stream()
+                                        .flatMap(key -> UploadKey.of(key).stream())
+                                        .noneMatch(key -> key.uploadsOfEpoch().equals(uploads)
+                                                && epoch.isUncommitted(key.number()))));
         until("the trash is empty", () -> await(rig.store().list(Keys.TRASH)).isEmpty());
         long claim = state().snapshot().fences().getLast();
         until(

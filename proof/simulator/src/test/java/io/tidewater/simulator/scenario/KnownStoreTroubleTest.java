@@ -22,30 +22,6 @@ import org.opentest4j.MultipleFailuresError;
 class KnownStoreTroubleTest {
     @Test
     @ExpectedToFail(
-            value = "K31: nothing sweeps again after the last sweep",
-            withExceptions = MultipleFailuresError.class)
-    void anUploadThatLandsLongAfterItsNodeDiedIsDeleted() {
-        var story = new Story();
-        story.write(1);
-        var late = story.hold(uploading(ToyLake.DATA_SUFFIX));
-        var checkpoint = story.client.checkpoint(ORDERS);
-        story.untilHit(late);
-        late.stopMatching();
-        story.restartOwner();
-        story.await(checkpoint);
-        story.pass(120);
-        List<String> live = dataFilesIn(story);
-
-        late.lift();
-        story.pass(180);
-
-        assertSoftly(fault -> fault.assertThat(dataFilesIn(story))
-                .as("files after 180 retention periods")
-                .isEqualTo(live));
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "A log leaves a bucket by a link in that bucket",
             withExceptions = MultipleFailuresError.class)
     void aLogLeavesABucketThatIsDown() {
@@ -89,9 +65,9 @@ class KnownStoreTroubleTest {
 
     @Test
     @ExpectedToFail(
-            value = "No ended epoch notes the folders of a table that the uploader dropped",
+            value = "The ledger knows only that the upload was committed, and not that its file has been deleted since",
             withExceptions = MultipleFailuresError.class)
-    void anUploadThatLandsAfterItsOwnNodeDroppedTheTableIsDeleted() {
+    void aSecondCopyOfACommittedFileThatLandsAfterTheFileWasDeletedIsDeleted() {
         var story = new Story();
         story.write(1);
         var late = story.hold(uploading(ToyLake.DATA_SUFFIX));

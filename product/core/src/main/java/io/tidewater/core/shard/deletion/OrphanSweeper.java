@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Deletes uploads that were never committed and never can be (rule R12): those of an ended epoch that its log does not
- * name, and those that this owner gave up on. Time only lets stragglers land first; it proves nothing.
+ * name, and those that this owner gave up on. Time only lets stragglers land first; it proves nothing. The
+ * {@link LateUploadSweeper} looks for those that land later still.
  *
  * <p>An ended epoch may have uploaded for any of its tablets without a trace in the log, since a checkpoint's files go up
  * beside its seal. So the folders of all are listed, each from the epoch's first uncommitted number.
@@ -29,16 +30,15 @@ public final class OrphanSweeper {
     /** The first look comes after this fraction of the retention period. */
     private static final int GRACE_DIVISOR = 12;
 
-    /** A frozen owner may wake and finish an upload, so an ended epoch gets a last look this many periods later. */
-    private static final int LAST_LOOK_PERIODS = 24;
-
     private final ShardContext context;
     private final Duration grace;
+    private final LateUploadSweeper late;
     private Set<Uploads.UploadId> abandonedBefore = Set.of();
     private long ownDueNanos;
     private Runnable stepped = () -> {};
 
-    public OrphanSweeper(ShardContext context) {
+    public OrphanSweeper(ShardContext context, TrashCollector trash) {
+        this.late = new LateUploadSweeper(context, trash);
         this.context = context;
         this.grace = context.settings().retention().dividedBy(GRACE_DIVISOR);
         this.ownDueNanos = context.env().loop().nanoTime();
@@ -50,10 +50,11 @@ public final class OrphanSweeper {
 
     private CompletableFuture<Void> round(Runnable onStep) {
         stepped = onStep;
-        return Futures.allOf(context.state().ledger().epochs().stream()
+        CompletableFuture<Void> firstLooks = Futures.allOf(context.state().ledger().epochs().stream()
                 .map(epoch ->
                         epoch.endedAtMillis() == null ? sweepOwn(epoch) : sweepEnded(epoch, epoch.endedAtMillis()))
                 .toArray(CompletableFuture[]::new));
+        return Futures.allOf(firstLooks, late.round(onStep));
     }
 
     private CompletableFuture<Void> sweepOwn(UploadEpoch epoch) {
@@ -62,29 +63,24 @@ public final class OrphanSweeper {
             return Futures.done();
         }
         ownDueNanos = now + grace.toNanos();
-        List<Uploads.UploadId> abandoned = context.uploads().abandoned();
+        List<Uploads.UploadId> abandoned = context.uploads().abandoned().stream()
+                .filter(upload -> !late.watches(upload))
+                .toList();
         List<Uploads.UploadId> ripe =
                 abandoned.stream().filter(abandonedBefore::contains).toList();
         abandonedBefore = Set.copyOf(abandoned);
-        return ripe.isEmpty()
-                ? Futures.done()
-                : sweep(
-                        ripe.stream().map(uploadId -> Garbage.allUnder(uploadId.keyPrefix())),
-                        new LogRecord.Swept(
-                                epoch.uploads(),
-                                ripe.stream().map(Uploads.UploadId::number).toList(),
-                                false));
+        return sweep(ripe.stream().map(uploadId -> Garbage.allUnder(uploadId.keyPrefix())))
+                .thenRun(() -> late.watch(ripe));
     }
 
     private CompletableFuture<Void> sweepEnded(UploadEpoch epoch, long endedAtMillis) {
-        Duration wait = epoch.swept() ? context.settings().retention().multipliedBy(LAST_LOOK_PERIODS) : grace;
-        if (Math.abs(context.env().loop().wallMillis() - endedAtMillis) < wait.toMillis()) {
+        if (epoch.swept() || Math.abs(context.env().loop().wallMillis() - endedAtMillis) < grace.toMillis()) {
             return Futures.done();
         }
         return context.resume(AddedBucket.learnAll(context.env().store()))
-                .thenCompose(_ -> sweep(
-                        prefixesOf(epoch).stream().map(uploads -> orphansOf(epoch, uploads)),
-                        new LogRecord.Swept(epoch.uploads(), List.of(), epoch.swept())));
+                .thenCompose(_ -> sweep(prefixesOf(epoch).stream().map(uploads -> orphansOf(epoch, uploads))))
+                .thenCompose(_ -> context.log()
+                        .commit(new LogRecord.Swept(epoch.uploads(), List.of(), false), ShardLog.Pace.GATHER));
     }
 
     /** A table that has been dropped since is noted with this epoch or a later one. */
@@ -119,8 +115,7 @@ public final class OrphanSweeper {
                 .isPresent();
     }
 
-    private CompletableFuture<Void> sweep(Stream<Garbage> orphans, LogRecord.Swept record) {
-        return Prefixes.delete(context, Counters.Count.DELETED_ORPHANS, orphans, stepped)
-                .thenCompose(_ -> context.log().commit(record, ShardLog.Pace.GATHER));
+    private CompletableFuture<Void> sweep(Stream<Garbage> orphans) {
+        return Prefixes.delete(context, Counters.Count.DELETED_ORPHANS, orphans, stepped);
     }
 }

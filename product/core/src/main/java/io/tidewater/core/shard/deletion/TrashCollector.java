@@ -82,8 +82,7 @@ public final class TrashCollector {
         if (packs.isEmpty() && files.isEmpty()) {
             return Futures.done();
         }
-        // A clock that is behind must not bring deletion forward.
-        long now = Math.max(context.env().loop().wallMillis(), context.commitTimeMillis());
+        long now = nowMillis();
         long retention = context.settings().retention().toMillis();
         long ownReadUntil = Math.max(now + retention, context.log().promisedUntilMillis());
         long readUntil = Math.max(ownReadUntil, context.state().promisedUntilMillis());
@@ -96,12 +95,30 @@ public final class TrashCollector {
                         listsByKey,
                         alike,
                         until + marginOf(context.settings().retention()).toMillis()));
-        // A log that lost this position would use these objects again. With the mark it is refused instead.
-        return context.resume(highWater.keep(shard.name(), position))
-                .thenCompose(_ -> lists.file(listsByKey))
+        return store(listsByKey, position)
                 .thenCompose(permitted -> permitted
                         ? context.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER)
                         : Futures.done());
+    }
+
+    /** Has these packs deleted after the usual wait. The log has let go of them already. */
+    CompletableFuture<Void> fileAgain(List<String> packs) {
+        if (packs.isEmpty()) {
+            return Futures.done();
+        }
+        var listsByKey = new LinkedHashMap<String, List<String>>();
+        add(listsByKey, packs, nowMillis() + context.settings().packRetention().toMillis());
+        return store(listsByKey, context.state().position()).thenRun(() -> {});
+    }
+
+    /** A log that lost this position would use these objects again. With the mark it is refused instead. */
+    private CompletableFuture<Boolean> store(Map<String, List<String>> listsByKey, long position) {
+        return context.resume(highWater.keep(shard.name(), position)).thenCompose(_ -> lists.file(listsByKey));
+    }
+
+    /** A clock that is behind must not bring deletion forward. */
+    private long nowMillis() {
+        return Math.max(context.env().loop().wallMillis(), context.commitTimeMillis());
     }
 
     /** No earlier owner's receipt can reach such a file, however long that owner's retention was. */

@@ -17,6 +17,9 @@ import java.util.function.Function;
 
 /** Takes rows all the way into a pack that the log names. */
 public final class PackWriter {
+    /** What a pack's key ends with. */
+    public static final String NAME = "rows.pack";
+
     /** A pack that is in the store, and in the cache if there was room. */
     public record Stored(String key, long upload, int sizeBytes, List<LogRecord.PackEntry> entries) {}
 
@@ -32,7 +35,7 @@ public final class PackWriter {
         Environment env = context.env();
         BlockCodec codec = env.lake().blocks();
         return context.uploads().withUploadId(uploadId -> {
-            String key = uploadId.keyPrefix() + "rows.pack";
+            String key = uploadId.keyPrefix() + NAME;
             Executor slices = pool.slices(due);
             CompletableFuture<Void> over = Futures.pending();
             Function<PackBuilder.Built, CompletableFuture<Stored>> store = pack -> {
