@@ -134,7 +134,7 @@ public final class IcebergLake implements Lake {
     @Override
     public Iterator<Encoded> join(
             TableDefinition table, List<Block> rows, String keyPrefix, int pieces, Effort effort) {
-        var joiner = new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces, effort);
+        var joiner = new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces, effort, recent.pages());
         // Not a mapped iterator, which would encode a step when it is asked whether there is one.
         return new Iterator<>() {
             @Override

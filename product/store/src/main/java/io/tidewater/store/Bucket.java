@@ -57,6 +57,11 @@ public interface Bucket {
         return Optional.empty();
     }
 
+    /** Whether the sockets have lately been unable to send uploads as fast as they came. */
+    default boolean isLinkFull() {
+        return false;
+    }
+
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 

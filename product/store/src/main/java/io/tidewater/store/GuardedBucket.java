@@ -87,6 +87,11 @@ public final class GuardedBucket implements Bucket {
     }
 
     @Override
+    public boolean isLinkFull() {
+        return bucket.isLinkFull();
+    }
+
+    @Override
     public String locationOf(String key) {
         return bucket.locationOf(key);
     }

@@ -91,6 +91,11 @@ public interface ObjectStore {
         return Optional.empty();
     }
 
+    /** Whether uploads are queuing for the link to the store, so that each byte less would make them quicker. */
+    default boolean isLinkFull() {
+        return false;
+    }
+
     /** Whether the store has told a request to slow down in the last few seconds. */
     boolean isThrottling();
 }

@@ -205,6 +205,11 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
+    public boolean isLinkFull() {
+        return bucket.isLinkFull();
+    }
+
+    @Override
     public String locationOf(String key) {
         return bucket.locationOf(key);
     }

@@ -115,6 +115,16 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
+    public boolean isLinkFull() {
+        for (Bucket stripe : stripes.values()) {
+            if (stripe.isLinkFull()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
     public String locationOf(String key) {
         return buckets.numberOf(key)
                 .map(this::numbered)

@@ -76,11 +76,11 @@ public interface Workers {
         /** For what it has yet to do. */
         void hasten(Due sooner);
 
-        /** How to make its next files, by what the node is short of now. */
-        Effort effort();
+        /** Whether a core has taken its first slice. Until then a checkpoint's pass is as good as queued. */
+        boolean hasBegun();
 
-        /** Tells of files that are on their way to the store, until {@code stored} completes on the loop. */
-        void uploads(long bytes, CompletableFuture<?> stored);
+        /** How to make its next files, by what the node is short of now. Ask in the slice that makes them. */
+        Effort effort();
 
         /** Corrects what the job is taken to hold. */
         void holds(long bytes);

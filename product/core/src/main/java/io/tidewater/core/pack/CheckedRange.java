@@ -14,7 +14,10 @@ public final class CheckedRange {
 
     /** Throws {@link ErrorCode#CORRUPT}, naming the pack, unless every block passes its checksum. */
     public CheckedRange(String key, byte[] bytes) {
-        var envelopes = ByteBuffer.wrap(bytes);
+        this(key, ByteBuffer.wrap(bytes));
+    }
+
+    CheckedRange(String key, ByteBuffer envelopes) {
         do {
             int version = Envelope.versionAt(envelopes);
             ByteBuffer payload = Envelope.PACK_BLOCK.open(key, envelopes);

@@ -8,16 +8,30 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads unmerged rows, from the local cache where it has them and otherwise from the store. Thread-safe. */
 public final class GenerationReader {
+    /** Few pieces of a pass are larger, and an array of their own costs those little beside their work. */
+    private static final int LARGEST_KEPT_BYTES = 4 << 20;
+
+    /** The buffers that passes read into. The last one used is taken first, since the processor still has it in its cache. */
+    private final BlockingDeque<byte[]> buffers =
+            new LinkedBlockingDeque<>(Runtime.getRuntime().availableProcessors());
+
     private final ObjectStore store;
     private final PackCache cache;
     private final BlockCodec codec;
@@ -49,7 +63,7 @@ public final class GenerationReader {
         return fetch(ranges, Map.of());
     }
 
-    public CompletableFuture<List<CheckedRange>> fetch(
+    private CompletableFuture<List<CheckedRange>> fetch(
             List<PackRange> ranges, Map<PackRange, CompletableFuture<CheckedRange>> begun) {
         if (ranges.isEmpty()) {
             return Futures.completed(List.of());
@@ -59,6 +73,79 @@ public final class GenerationReader {
                         .mapToObj(i -> Objects.requireNonNullElseGet(
                                 begun.get(ranges.get(i)), () -> checkOrFetch(ranges.get(i), cached.get(i))))
                         .toList()));
+    }
+
+    /**
+     * Fetches the ranges, and gives them to {@code work} in a slice of the {@code worker}. Where the cache has them all in memory,
+     * that slice reads them itself, so a pass that waits for a core holds no bytes and wakes no other thread.
+     *
+     * @param begun ranges that are being fetched already
+     */
+    public <T> CompletableFuture<T> fetchFor(
+            List<PackRange> ranges,
+            Map<PackRange, CompletableFuture<CheckedRange>> begun,
+            Executor worker,
+            Function<FetchedRanges, CompletableFuture<T>> work) {
+        Supplier<CompletableFuture<T>> slowly =
+                () -> fetch(ranges, begun).thenComposeAsync(found -> work.apply(FetchedRanges.of(found)), worker);
+        if (ranges.isEmpty() || !begun.isEmpty() || !holdsAll(ranges)) {
+            return slowly.get();
+        }
+        return Futures.done()
+                .thenComposeAsync(
+                        _ -> {
+                            FetchedRanges found = readFromMemory(ranges);
+                            return found == null ? slowly.get() : work.apply(found);
+                        },
+                        worker);
+    }
+
+    private boolean holdsAll(List<PackRange> ranges) {
+        for (PackRange range : ranges) {
+            if (!cache.holds(range.key())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Null if any of them is only on the disk, or is damaged. */
+    private @Nullable FetchedRanges readFromMemory(List<PackRange> ranges) {
+        int bytes = 0;
+        for (PackRange range : ranges) {
+            bytes = Math.addExact(bytes, range.length());
+        }
+        byte[] buffer = bufferFor(bytes);
+        var checked = new ArrayList<CheckedRange>(ranges.size());
+        int at = 0;
+        for (PackRange range : ranges) {
+            if (!cache.readFromMemory(range, buffer, at)) {
+                keep(buffer);
+                return null;
+            }
+            try {
+                checked.add(new CheckedRange(range.key(), ByteBuffer.wrap(buffer, at, range.length())));
+            } catch (TidewaterException damaged) {
+                // The slow way will evict it, which may block.
+                return null;
+            }
+            at += range.length();
+        }
+        return new FetchedRanges(checked, () -> keep(buffer));
+    }
+
+    private byte[] bufferFor(int bytes) {
+        if (bytes > LARGEST_KEPT_BYTES) {
+            return new byte[bytes];
+        }
+        byte[] idle = buffers.pollFirst();
+        return idle != null && idle.length >= bytes ? idle : new byte[Math.min(2 * bytes, LARGEST_KEPT_BYTES)];
+    }
+
+    private void keep(byte[] buffer) {
+        if (buffer.length <= LARGEST_KEPT_BYTES) {
+            var _ = buffers.offerFirst(buffer);
+        }
     }
 
     /** Reads the disk on the caller's thread if the range is cached. */

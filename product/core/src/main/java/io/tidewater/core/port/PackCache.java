@@ -25,6 +25,14 @@ public interface PackCache {
 
     Optional<byte[]> read(String key, long offset, int length);
 
+    /**
+     * Copies the range to {@code target}, but only if that needs no disk, so this one never blocks. After false, that part of the
+     * array holds anything.
+     */
+    default boolean readFromMemory(PackRange range, byte[] target, int at) {
+        return false;
+    }
+
     /** Reads them all without blocking the caller. A cache that has no threads of its own uses the executor. */
     default CompletableFuture<List<Optional<byte[]>>> read(List<PackRange> ranges, Executor executor) {
         return Futures.supplyAsync(

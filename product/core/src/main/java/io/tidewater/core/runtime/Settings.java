@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * What an operator may tune in the protocol. None of it affects safety.
  *
- * @param workers passes that may read and encode at once, in the whole cluster; 0 grows with the cluster
+ * @param workers passes that may encode at once, in the whole cluster; 0 grows with the cluster
  * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
  * @param gather the time between a busy shard's log writes, unless a checkpoint or a read is waiting

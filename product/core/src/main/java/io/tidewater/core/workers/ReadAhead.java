@@ -5,6 +5,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.core.pack.FetchedRanges;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.PackCache;
 import java.time.Duration;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Fetches the ranges that the cache lacks while their pass is still queued. After a takeover most passes lack one, and
@@ -52,10 +55,11 @@ public final class ReadAhead implements PackReads {
     }
 
     @Override
-    public CompletableFuture<List<CheckedRange>> fetch(List<PackRange> ranges) {
+    public <T> CompletableFuture<T> fetchFor(
+            List<PackRange> ranges, Executor worker, Function<FetchedRanges, CompletableFuture<T>> work) {
         var taken = new HashMap<PackRange, CompletableFuture<CheckedRange>>();
         ranges.forEach(range -> take(range).ifPresent(read -> taken.put(range, read)));
-        return reader.fetch(ranges, taken);
+        return reader.fetchFor(ranges, taken, worker, work);
     }
 
     private Optional<CompletableFuture<CheckedRange>> take(PackRange range) {

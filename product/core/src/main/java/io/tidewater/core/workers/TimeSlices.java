@@ -37,11 +37,23 @@ final class TimeSlices {
         private long spentNanos;
         private long lastNanos = FIRST_GUESS_NANOS;
 
+        private volatile boolean hasBegun;
         private int unfinished;
         private long idleSinceNanos = clock.nanoTime();
 
         Series(Due due) {
             this.due = due;
+        }
+
+        boolean hasBegun() {
+            return hasBegun;
+        }
+
+        /** About how many jobs are ahead of its next slice. */
+        int place() {
+            synchronized (TimeSlices.this) {
+                return queue.placeOf(this);
+            }
         }
 
         /** How long it has had no slice queued or running. */
@@ -89,6 +101,7 @@ final class TimeSlices {
         synchronized (this) {
             job = queue.take(start);
             slice = job.slices.remove();
+            job.hasBegun = true;
             job.requeue();
         }
         slice.run();

@@ -13,23 +13,39 @@ import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * A node's share of the cluster's workers, and the queue in front of them, which is in order of due time. A job is in the
  * queue at most once, so the queue is bounded by the tablets and never refuses. Runs on the loop.
+ *
+ * <p>A job starts when there is memory for it and a worker's <em>place</em> is free. A place is given back on the loop, which in a
+ * burst comes round too seldom to keep the cores busy. So if the node has more places than cores, a checkpoint's pass needs only the
+ * memory. It then waits in {@link TimeSlices}, where a core takes it without a turn on the loop, and is shown as queued until then.
  */
 public final class WorkerPool implements Workers {
+    /** A burst's passes arrive unevenly, so the cores still count as scarce for this long after one had to wait. */
+    private static final long SCARCE_NANOS = Duration.ofMillis(125).toNanos();
+
+    /** One connection takes longer over a larger file's extra bytes than a core would take to compress them. */
+    private static final long LARGEST_COPIED_BYTES = 4 << 20;
+
+    /** Starting a pass takes the loop some tens of microseconds, and appends must not wait for a thousand. */
+    private static final int STARTS_A_TURN = 64;
 
     private final class Running implements Worker {
+        private final Job job;
         private final TimeSlices.Series computing;
         private final Kind kind;
         private final int bucket;
@@ -38,12 +54,15 @@ public final class WorkerPool implements Workers {
         private final List<DecodingMemory.Lease> leases = new ArrayList<>();
         private Due due;
         private JobQueue room;
-        private long memory;
+        private volatile long memory;
         private int encoding = 1;
+        private boolean released;
         private boolean ended;
         private CompletableFuture<?> lent = Futures.done();
 
         private Running(Job job, Due due, JobQueue room) {
+            boolean needsPlace = needsPlace(job);
+            this.job = job;
             this.computing = slices.new Series(due);
             this.kind = job.kind();
             this.bucket = job.bucket();
@@ -53,7 +72,11 @@ public final class WorkerPool implements Workers {
             this.room = room;
             room.count(route, 0, encoding);
             triggeredStarted += checkpoints;
-            running.add(this);
+            countCheckpoints();
+            running.put(job, this);
+            if (needsPlace) {
+                placed.add(this);
+            }
         }
 
         @Override
@@ -76,15 +99,22 @@ public final class WorkerPool implements Workers {
 
         @Override
         public Effort effort() {
-            if (isInBurst() && (hasTriggered() || slices.hasQueue())) {
-                bottleneck.passesQueue();
+            long now = loop.nanoTime();
+            if (isInBurst && (hasTriggered || slices.hasQueue())) {
+                queuedNanos = now;
             }
-            return checkpoints > 0 && bottleneck.isOfCores(memory) ? Effort.COPY : Effort.COMPRESS;
+            boolean coresAreScarce = now - queuedNanos < SCARCE_NANOS && !linkIsFull.getAsBoolean();
+            return checkpoints > 0 && memory < LARGEST_COPIED_BYTES && coresAreScarce ? Effort.COPY : Effort.COMPRESS;
         }
 
         @Override
-        public void uploads(long bytes, CompletableFuture<?> stored) {
-            bottleneck.follow(bytes, stored);
+        public boolean hasBegun() {
+            return computing.hasBegun();
+        }
+
+        /** Whether it has started without a place, and no core has taken it yet. */
+        private boolean isAsGoodAsQueued() {
+            return !hasBegun() && !placed.contains(this);
         }
 
         @Override
@@ -150,6 +180,7 @@ public final class WorkerPool implements Workers {
                 release();
                 committing--;
                 triggeredStarted -= checkpoints;
+                countCheckpoints();
                 holds(0);
             }
         }
@@ -160,7 +191,10 @@ public final class WorkerPool implements Workers {
         }
 
         private void release() {
-            if (running.remove(this)) {
+            if (!released) {
+                released = true;
+                running.remove(job, this);
+                placed.remove(this);
                 committing++;
             }
         }
@@ -169,7 +203,8 @@ public final class WorkerPool implements Workers {
     private final Settings settings;
     private final Scheduler loop;
     private final TimeSlices slices;
-    private final BottleneckDetector bottleneck;
+    private final int cores;
+    private final BooleanSupplier linkIsFull;
     private final JobQueue small;
     private final JobQueue large;
     private final JobQueue maintenance;
@@ -186,19 +221,39 @@ public final class WorkerPool implements Workers {
     /** The queued jobs that a checkpoint waited for when they were queued. It is only counted, to tell a burst. */
     private final Set<Job> triggered = new HashSet<>();
 
-    private final Set<Running> running = new HashSet<>();
+    /** The jobs that have started and are not encoded yet, and those of them that hold a place. */
+    private final Map<Job, Running> running = new LinkedHashMap<>();
+
+    private final Set<Running> placed = new HashSet<>();
+
+    // What a slice needs to choose its effort. The first two are written on the loop, the last by slices.
+    private volatile boolean isInBurst;
+    private volatile boolean hasTriggered;
+    private volatile long queuedNanos;
+
     private int workers;
     private int committing;
     private int triggeredStarted;
     private boolean dispatchQueued;
     private boolean lookQueued;
 
-    /** @param threads one for each core */
-    public WorkerPool(Settings settings, NodeMemory memory, Scheduler loop, Executor threads) {
+    /**
+     * @param threads one for each of the {@code cores}
+     * @param linkIsFull whether uploads queue for the link to the store. It is asked on any thread
+     */
+    public WorkerPool(
+            Settings settings,
+            NodeMemory memory,
+            Scheduler loop,
+            Executor threads,
+            int cores,
+            BooleanSupplier linkIsFull) {
         this.settings = settings;
         this.loop = loop;
         this.slices = new TimeSlices(threads, loop);
-        this.bottleneck = new BottleneckDetector(loop);
+        this.cores = cores;
+        this.linkIsFull = linkIsFull;
+        this.queuedNanos = loop.nanoTime() - SCARCE_NANOS;
         this.workers = settings.workersAmong(1);
         this.small = new JobQueue(memory.pool(MemoryUse.SMALL_PASSES));
         this.large = new JobQueue(memory.pool(MemoryUse.LARGE_PASSES));
@@ -215,6 +270,7 @@ public final class WorkerPool implements Workers {
         int share = Math.max(1, (settings.workersAmong(nodes) + nodes - 1 - rank) / nodes);
         if (share != workers) {
             workers = share;
+            countCheckpoints();
             dispatchSoon();
         }
     }
@@ -229,11 +285,6 @@ public final class WorkerPool implements Workers {
         return packing.lease();
     }
 
-    /** Whether a checkpoint's pass is queued. */
-    public boolean hasTriggered() {
-        return !triggered.isEmpty();
-    }
-
     /** Whether a checkpoint's pass is queued or under way. */
     public boolean hasCheckpoints() {
         return triggered.size() + triggeredStarted > 0;
@@ -246,13 +297,25 @@ public final class WorkerPool implements Workers {
 
     @Override
     public boolean isInBurst() {
-        return triggered.size() + triggeredStarted > workers;
+        return isInBurst;
+    }
+
+    private void countCheckpoints() {
+        hasTriggered = !triggered.isEmpty();
+        isInBurst = triggered.size() + triggeredStarted > workers;
     }
 
     public NodeStatus.PoolStatus status(int failing) {
         int queued = rooms.stream().mapToInt(JobQueue::queued).sum();
+        int waiting =
+                (int) running.values().stream().filter(Running::isAsGoodAsQueued).count();
         return new NodeStatus.PoolStatus(
-                workers, running.size(), committing, triggered.size(), queued - triggered.size(), failing);
+                workers,
+                running.size() - waiting,
+                committing,
+                triggered.size() + waiting,
+                queued - triggered.size(),
+                failing);
     }
 
     @Override
@@ -261,6 +324,7 @@ public final class WorkerPool implements Workers {
         roomFor(job.kind(), job.bytes()).add(job, due);
         if (job.isTriggered()) {
             triggered.add(job);
+            countCheckpoints();
         }
         dispatchSoon();
     }
@@ -269,10 +333,15 @@ public final class WorkerPool implements Workers {
     public void remove(Job job) {
         rooms.forEach(room -> room.remove(job));
         triggered.remove(job);
+        countCheckpoints();
     }
 
     @Override
     public int placeOf(Job job) {
+        Running started = running.get(job);
+        if (started != null) {
+            return started.isAsGoodAsQueued() ? started.computing.place() : 0;
+        }
         return rooms.stream().mapToInt(room -> room.placeOf(job)).sum();
     }
 
@@ -282,6 +351,11 @@ public final class WorkerPool implements Workers {
             case MAINTENANCE -> maintenance;
             case REMOVAL -> removals;
         };
+    }
+
+    /** With fewer places than cores, the setting is what limits the passes that encode at once. */
+    private boolean needsPlace(Job job) {
+        return workers <= cores || job.kind() != Kind.PASS || !triggered.contains(job);
     }
 
     private void dispatchSoon() {
@@ -299,24 +373,24 @@ public final class WorkerPool implements Workers {
      * or give way against none. Memory bounds them as ever.
      */
     private void dispatch() {
-        while (true) {
-            List<Route> waiting = running.size() < workers ? List.of() : routesOfWaitingWorkers();
-            long idle = running.size() < workers
-                    ? 0
-                    : running.stream().filter(Running::waitsForOthers).count();
-            long free = workers - running.size() + waiting.size() + idle;
-            if (running.size() >= workers) {
+        for (int started = 0; started < STARTS_A_TURN; started++) {
+            boolean hasPlace = placed.size() < workers;
+            List<Route> waiting = hasPlace ? List.of() : routesOfWaitingWorkers();
+            long idle =
+                    hasPlace ? 0 : placed.stream().filter(Running::waitsForOthers).count();
+            long free = workers - placed.size() + waiting.size() + idle;
+            if (!hasPlace) {
                 lookAgainLater();
             }
-            if (free <= 0) {
+            if (free <= 0 && (workers <= cores || triggered.isEmpty())) {
                 return;
             }
             JobQueue chosen = null;
             DueQueue<Job> next = null;
             for (JobQueue room : rooms) {
                 DueQueue<Job> queue = room.next(
-                        job -> Collections.frequency(waiting, job.route()) < free,
-                        () -> running.stream()
+                        job -> !needsPlace(job) || Collections.frequency(waiting, job.route()) < free,
+                        () -> running.values().stream()
                                 .anyMatch(worker -> worker.room.equals(room) && worker.waitsForItsBucket()));
                 if (queue != null && (next == null || queue.nextTurnNanos() < next.nextTurnNanos())) {
                     chosen = room;
@@ -332,11 +406,12 @@ public final class WorkerPool implements Workers {
             }
             start(chosen, next);
         }
+        dispatchSoon();
     }
 
     /** A job that waits for memory would otherwise wait for everything that is due before those who hold it. */
     private void hastenHolders(JobQueue room, Due due) {
-        for (Running holder : running) {
+        for (Running holder : running.values()) {
             if (holder.room.equals(room)) {
                 holder.hasten(new Due(due.nanos(), holder.due.namespace()));
             }
@@ -344,14 +419,14 @@ public final class WorkerPool implements Workers {
     }
 
     private List<Route> routesOfWaitingWorkers() {
-        return running.stream()
+        return placed.stream()
                 .filter(Running::waitsForItsBucket)
                 .map(worker -> worker.route)
                 .toList();
     }
 
     private void lookAgainLater() {
-        if (!lookQueued && running.stream().anyMatch(worker -> !worker.route.equals(Route.ONLY))) {
+        if (!lookQueued && running.values().stream().anyMatch(worker -> !worker.route.equals(Route.ONLY))) {
             lookQueued = true;
             loop.schedule(PATIENCE.dividedBy(2), () -> {
                 lookQueued = false;

@@ -30,6 +30,8 @@ public class WorkerPoolTest {
     private final Loop loop = new Loop();
     private final Deque<Runnable> core = new ArrayDeque<>();
     private final List<Job> started = new ArrayList<>();
+    private int cores = 64;
+    private boolean linkIsFull;
 
     @Test
     void aJobThatIsQueuedAgainRunsOnce() {
@@ -269,7 +271,7 @@ public class WorkerPoolTest {
         assertThat(pool.isInBurst()).isFalse();
         pool.enqueue(new Job(100), now("a"));
         started.getFirst().worker.encoded();
-        assertThat(pool.hasTriggered()).isFalse();
+        assertThat(pool.status(0).triggered()).isZero();
         assertThat(pool.isInBurst()).isTrue();
         started.getFirst().done.complete(null);
         assertThat(pool.isInBurst()).isFalse();
@@ -296,25 +298,43 @@ public class WorkerPoolTest {
     }
 
     @Test
-    void checkpointsCompressWhileMoreIsOnItsWayThanTheLinkHasJustCarried() {
+    void checkpointsCompressWhileTheLinkIsFull() {
         WorkerPool pool = pool(Settings.builder().workers(1));
         IntStream.range(0, 9).forEach(_ -> pool.enqueue(new Job(100), now("a")));
         settle();
         Workers.Worker worker = started.getFirst().worker;
-        var stored = new CompletableFuture<Void>();
-        worker.uploads(100 << 20, stored);
+        assertThat(worker.effort()).isEqualTo(Effort.COPY);
+        linkIsFull = true;
         assertThat(worker.effort()).isEqualTo(Effort.COMPRESS);
+    }
 
-        stored.complete(null);
-        var failed = new CompletableFuture<Void>();
-        worker.uploads(90 << 20, failed);
-        assertThat(worker.effort()).as("on a link that has proved wide").isEqualTo(Effort.COPY);
-        loop.pass(Duration.ofSeconds(1));
-        assertThat(worker.effort()).as("once it has stalled").isEqualTo(Effort.COMPRESS);
+    @Test
+    void withMorePlacesThanCoresOnlyMemoryBoundsCheckpointsAndTheyShowAsQueuedUntilACoreTakesThem() {
+        cores = 2;
+        WorkerPool pool = pool(Settings.builder().workers(3).memoryBytes(MEMORY));
+        IntStream.range(0, 300).forEach(_ -> pool.enqueue(new Job(100), now("a")));
+        settle();
+        assertThat(started).hasSize(240);
+        started.forEach(job -> job.worker.execute(() -> {}));
+        core.remove().run();
 
-        failed.cancel(false);
-        worker.uploads(80 << 20, new CompletableFuture<>());
-        assertThat(worker.effort()).as("a failure proves nothing").isEqualTo(Effort.COMPRESS);
+        assertThat(pool.status(0)).isEqualTo(new NodeStatus.PoolStatus(3, 1, 0, 299, 0, 0));
+        assertThat(started).filteredOn(job -> job.worker.hasBegun()).containsExactly(started.getFirst());
+        assertThat(pool.placeOf(started.get(101))).isEqualTo(100);
+    }
+
+    @Test
+    void backgroundPassesStillNeedAPlaceAndThoseWithoutOneKeepNoCheckpointOut() {
+        cores = 2;
+        WorkerPool pool = pool(Settings.builder().workers(3));
+        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100).inBackground(), now("a")));
+        settle();
+        assertThat(started).hasSize(3);
+        loop.nanos++;
+        var checkpoint = new Job(100);
+        pool.enqueue(checkpoint, now("a"));
+        settle();
+        assertThat(started).hasSize(4).endsWith(checkpoint);
     }
 
     @Test
@@ -338,7 +358,7 @@ public class WorkerPoolTest {
     }
 
     private WorkerPool pool(Settings.Builder settings) {
-        return new WorkerPool(settings.build(), NodeMemory.ample(settings.build()), loop, core::add);
+        return new WorkerPool(settings.build(), NodeMemory.ample(settings.build()), loop, core::add, cores, () -> linkIsFull);
     }
 
     private Due now(String namespace) {
@@ -399,6 +419,7 @@ public class WorkerPoolTest {
         int bucket = ANY_BUCKET;
         int source = ANY_BUCKET;
         boolean decoded;
+        boolean background;
 
         Job(long bytes) {
             this(bytes, false);
@@ -407,6 +428,11 @@ public class WorkerPoolTest {
         Job(long bytes, boolean maintenance) {
             this.bytes = bytes;
             this.maintenance = maintenance;
+        }
+
+        Job inBackground() {
+            background = true;
+            return this;
         }
 
         Job to(int number) {
@@ -441,7 +467,7 @@ public class WorkerPoolTest {
 
         @Override
         public boolean isTriggered() {
-            return !maintenance;
+            return !maintenance && !background;
         }
 
         @Override

@@ -15,9 +15,11 @@ import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.ListedStatistics;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.object.FilePages;
 import io.tidewater.lake.object.RawBytes;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.PageBlocks;
+import io.tidewater.store.Body;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,6 +64,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private final PartitionedBlocks codec;
     private final String stem;
     private final Effort effort;
+    private final FilePages pages;
     private final int mostFiles;
     private final Iterator<List<Block>> runs;
     private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
@@ -82,8 +85,10 @@ public final class BlockJoiner implements Iterator<Encoded> {
             List<Block> blocks,
             String stem,
             int pieces,
-            Effort effort) {
+            Effort effort,
+            FilePages pages) {
         this.effort = effort;
+        this.pages = pages;
         this.table = table;
         this.codec = codec;
         this.stem = stem;
@@ -132,20 +137,24 @@ public final class BlockJoiner implements Iterator<Encoded> {
             Shape shape = shapeOf(next.getKey().schemaId);
             Schema schema = PartitionedBlocks.writtenSchema(shape.schema);
             Iterator<ByteBuffer> blocks = Iterators.flatMap(next.getValue().iterator(), Supplier::get);
-            PageBlocks.Joined file =
-                    PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel), effort);
+            PageBlocks.Joined file;
+            Body body;
+            try (FilePages.Writer out = pages.newFile()) {
+                file = PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel), effort, out);
+                body = out.finish();
+            }
             if (blocks.hasNext()) {
                 sorted.putFirst(next.getKey(), List.of(() -> blocks));
             }
             FileSummary summary =
                     detailBytesLeft > 0 ? file.summary() : file.summary().lean(schema);
             String name = RawBytes.named(stem + written++, file.rawBytes());
-            Upload upload = CheckedKeys.name(FileSchemas.named(name, shape.schemaId), ".parquet", file.bytes());
+            Upload upload = CheckedKeys.name(FileSchemas.named(name, shape.schemaId), ".parquet", body);
             byte[] details = FileDetails.encode(next.getKey().label, summary);
             uploads.add(upload);
-            files.add(new DataFile(upload.key(), summary.rows(), file.bytes().length, details));
+            files.add(new DataFile(upload.key(), summary.rows(), body.size(), details));
             detailBytesLeft -= details.length;
-            bytes += file.bytes().length;
+            bytes += body.size();
         }
         return new Encoded(files, uploads);
     }

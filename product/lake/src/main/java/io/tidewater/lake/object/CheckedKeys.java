@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.format.Checksums;
 import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.store.Body;
 import java.util.HexFormat;
 
 /**
@@ -15,7 +16,11 @@ public final class CheckedKeys {
 
     /** Names the bytes. The extension starts with a dot and has no hyphen. */
     public static Upload name(String stem, String extension, byte[] bytes) {
-        return new Upload(stem + '-' + checksum(bytes) + extension, bytes);
+        return name(stem, extension, Body.of(bytes));
+    }
+
+    public static Upload name(String stem, String extension, Body body) {
+        return new Upload(stem + '-' + HexFormat.of().toHexDigits(body.checksum()) + extension, body);
     }
 
     /** The bytes, if they are the ones that the key was made for. */

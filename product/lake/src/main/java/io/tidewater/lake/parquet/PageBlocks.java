@@ -7,6 +7,7 @@ import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.lake.compat.FileSchemas.Shape;
 import io.tidewater.parquet.ParquetReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -74,19 +75,18 @@ public final class PageBlocks {
         return ByteBuffer.wrap(work.block.toArray());
     }
 
-    /** A file, what its manifest entry will say, and how much of it is not compressed. */
-    public record Joined(byte[] bytes, FileSummary summary, long rawBytes) {}
+    /** What a file's manifest entry will say, and how much of it is not compressed. */
+    public record Joined(FileSummary summary, long rawBytes) {}
 
-    /** Makes a file of the next blocks, which have no label, and leaves those that it has no room for. */
-    public static Joined join(Schema schema, Iterator<ByteBuffer> blocks, Effort effort) {
-        try (var work = Workspace.borrow()) {
-            work.block.truncate(0);
-            var writer = new ParquetWriter(Shape.full(schema), work.block, effort);
+    /** Writes a file of the next blocks, which have no label, and leaves those that it has no room for. */
+    public static Joined join(Schema schema, Iterator<ByteBuffer> blocks, Effort effort, OutputStream out) {
+        try {
+            var writer = new ParquetWriter(Shape.full(schema), out, effort);
             while (!writer.isFull() && blocks.hasNext()) {
                 writer.writeBlock(blocks.next());
             }
             FileSummary summary = writer.finish();
-            return new Joined(work.block.toArray(), summary, writer.rawBytes());
+            return new Joined(summary, writer.rawBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

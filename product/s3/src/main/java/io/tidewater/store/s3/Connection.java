@@ -68,6 +68,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         this.onFree = onFree;
     }
 
+    Channel channel() {
+        return channel;
+    }
+
     InetAddress address() {
         return address;
     }

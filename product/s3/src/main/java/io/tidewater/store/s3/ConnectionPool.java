@@ -49,6 +49,7 @@ final class ConnectionPool {
     private final EventLoop loop;
     private final Origin origin;
     private final Addresses addresses;
+    private final SendBacklog backlog;
     private final IntSupplier warm;
     private final Set<Connection> open = new HashSet<>();
 
@@ -65,10 +66,11 @@ final class ConnectionPool {
     private volatile long usedNanos = System.nanoTime() - WARM_NANOS;
 
     /** @param warm how many connections to keep ready, whether they are used or not */
-    ConnectionPool(EventLoop loop, Origin origin, IntSupplier warm) {
+    ConnectionPool(EventLoop loop, Origin origin, SendBacklog backlog, IntSupplier warm) {
         this.loop = loop;
         this.origin = origin;
         this.addresses = origin.addresses();
+        this.backlog = backlog;
         this.warm = warm;
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -137,6 +139,7 @@ final class ConnectionPool {
         underWay.put(target, connection.address());
         origin.address(exchange.request());
         connection.send(exchange);
+        backlog.follow(connection.channel(), exchange.body().size(), () -> connection.carries(exchange));
         exchange.answer()
                 .whenComplete((answer, _) -> onLoop(() -> {
                     underWay.remove(target, connection.address());

@@ -92,14 +92,19 @@ final class ObjectTransport implements AutoCloseable {
     final class Host {
         private final ConnectionPool prompt;
         private final List<ConnectionPool> bulk;
+        private final SendBacklog backlog = new SendBacklog();
 
         private Host(URI url) {
             boolean secure = url.getScheme().equals("https");
             var origin = new Origin(url, sockets, secure ? tls() : null, resolver);
-            prompt = pool(promptLoop.next(), origin, () -> secure ? WARM_FOR_PROMPT : 0);
-            bulk = Stream.generate(() -> pool(bulkLoops.next(), origin, () -> secure ? warmForBulk() / bulkCount : 0))
+            prompt = pool(promptLoop.next(), origin, backlog, () -> secure ? WARM_FOR_PROMPT : 0);
+            bulk = Stream.generate(() -> pool(bulkLoops.next(), origin, backlog, () -> secure ? warmForBulk() / bulkCount : 0))
                     .limit(bulkCount)
                     .toList();
+        }
+
+        boolean isLinkFull() {
+            return backlog.isLinkFull();
         }
 
         /** For what a log or a heartbeat waits on. */
@@ -180,9 +185,9 @@ final class ObjectTransport implements AutoCloseable {
         return Math.min(affordable, WARM_FOR_A_BUCKET * buckets.size());
     }
 
-    private ConnectionPool pool(EventLoop loop, Origin origin, IntSupplier warmOverAllHosts) {
+    private ConnectionPool pool(EventLoop loop, Origin origin, SendBacklog backlog, IntSupplier warmOverAllHosts) {
         return new ConnectionPool(
-                loop, origin, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts.getAsInt(), hosts.size()) : 0);
+                loop, origin, backlog, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts.getAsInt(), hosts.size()) : 0);
     }
 
     /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */

@@ -209,6 +209,11 @@ final class S3Bucket implements Bucket {
     }
 
     @Override
+    public boolean isLinkFull() {
+        return host.isLinkFull();
+    }
+
+    @Override
     public String locationOf(String key) {
         return url.locationOf(key);
     }

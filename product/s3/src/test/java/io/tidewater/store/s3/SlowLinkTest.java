@@ -3,6 +3,7 @@ package io.tidewater.store.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.store.Body;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.Transfer;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,68 @@ class SlowLinkTest {
 
                 assertThat(read).isLessThan(Connection.SLICE_BYTES);
             }
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theLinkIsFullWhileManyBodiesLieInTheirSocketsButNotWhileTheyOnlyAwaitAnswers() throws Exception {
+        int size = 100_000;
+        var peers = new ArrayList<Socket>();
+        try (var store = open("http")) {
+            Bucket bucket = store.stripes().getFirst();
+            for (int i = 0; i < 12; i++) {
+                var _ = bucket.put("k" + i, new byte[size]);
+                peers.add(server.accept());
+            }
+            while (!bucket.isLinkFull()) {
+                Thread.sleep(10);
+            }
+
+            for (Socket peer : peers) {
+                peer.getInputStream().skipNBytes(size);
+            }
+            while (bucket.isLinkFull()) {
+                Thread.sleep(10);
+            }
+            Thread.sleep(200);
+            assertThat(bucket.isLinkFull()).isFalse();
+        } finally {
+            for (Socket peer : peers) {
+                peer.close();
+            }
+        }
+    }
+
+    @Test
+    void aBodyThatIsReleasedHalfwayIsCutShort() throws Exception {
+        var releasedAfterOneSlice = new Body() {
+            @Override
+            public int size() {
+                return 2 * Connection.SLICE_BYTES;
+            }
+
+            @Override
+            public int checksum() {
+                return 0;
+            }
+
+            @Override
+            public void copyTo(int from, ByteBuffer target) {
+                target.put(from == 0 ? new byte[target.remaining()] : toArray());
+            }
+
+            @Override
+            public byte[] toArray() {
+                throw new IllegalStateException("released");
+            }
+        };
+        try (var store = open("http")) {
+            var put = store.stripes().getFirst().put("k", releasedAfterOneSlice);
+            try (Socket peer = server.accept()) {
+                assertThat(peer.getInputStream().readAllBytes().length).isLessThan(releasedAfterOneSlice.size());
+            }
+            assertThat(put.handle((_, failure) -> failure).join()).hasMessage("released");
         }
     }
 

@@ -112,6 +112,11 @@ final class DiskCalls {
         }
     }
 
+    /** For a call that nobody waits for, however long it takes. */
+    void start(Runnable call) {
+        threads.execute(call);
+    }
+
     /** Calls that were made before this still run. */
     void close() {
         threads.shutdown();

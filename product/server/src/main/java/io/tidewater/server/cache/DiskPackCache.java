@@ -48,13 +48,17 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     /** Left free for logs and whatever else shares the disk. */
     private static final long RESERVE_BYTES = 1L << 30;
 
-    /** A pass reads a small range of every recent pack, so those stay open. */
+    /** A pass reads a small range of every recent pack, so those stay open, both for workers and for the disk's threads. */
     private static final int OPEN_FILES = 2048;
 
     /** A channel copies through a native buffer of the transfer's size, and each thread keeps its largest. */
     private static final int TRANSFER_BYTES = 256 << 10;
 
-    private record Cached(Path file, long size, PackSums sums, boolean spare) {}
+    private record Cached(Path file, long size, PackSums sums, boolean spare) {
+        boolean covers(PackRange range) {
+            return range.offset() >= 0 && range.length() >= 0 && range.offset() + range.length() <= size;
+        }
+    }
 
     private final Path directory;
     private final long capacity;
@@ -83,6 +87,9 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     // Guarded by this. The size includes packs that are still being written.
     private final SequencedMap<String, Cached> packs = new LinkedHashMap<>();
     private long size;
+
+    /** The newest files, as workers read them. Guarded by this. */
+    private final SequencedMap<Path, PageCache> inMemory = new LinkedHashMap<>();
 
     /**
      * Takes the directory for this process alone, and removes the packs that an earlier run left there. If the disk does not
@@ -139,13 +146,38 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         var displaced = new ArrayList<Cached>();
         boolean fits = reserve(cached, freeOnDisk(), displaced);
         displaced.forEach(this::delete);
-        boolean kept = fits && write(cached.file(), pieces) && register(key, cached);
+        boolean kept = fits && write(cached.file(), pieces) && register(key, openForWorkers(cached));
         if (kept) {
             flusher.execute(() -> flush(cached.file()));
         } else if (fits) {
             release(cached);
         }
         return kept;
+    }
+
+    private Cached openForWorkers(Cached cached) {
+        PageCache opened = PageCache.open(cached.file(), cached.size());
+        PageCache oldest = null;
+        if (opened != null) {
+            synchronized (this) {
+                inMemory.put(cached.file(), opened);
+                oldest = inMemory.size() > OPEN_FILES ? inMemory.pollFirstEntry().getValue() : null;
+            }
+        }
+        if (oldest != null) {
+            oldest.close();
+        }
+        return cached;
+    }
+
+    private void closeForWorkers(Path file) {
+        PageCache opened;
+        synchronized (this) {
+            opened = inMemory.remove(file);
+        }
+        if (opened != null) {
+            opened.close();
+        }
     }
 
     /** Left alone, gigabytes of unwritten pages pile up, and the kernel then writes them at once and stalls the disk. */
@@ -167,6 +199,33 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         return counted(holds(key) ? disk.get(() -> readIfHeld(range), Optional.empty()) : Optional.empty());
     }
 
+    /** Whatever goes wrong here is left for the disk's threads to find again and deal with. */
+    @Override
+    public boolean readFromMemory(PackRange range, byte[] target, int at) {
+        Cached cached;
+        PageCache file;
+        synchronized (this) {
+            cached = packs.get(range.key());
+            file = cached == null ? null : inMemory.get(cached.file());
+        }
+        if (cached == null || file == null || !cached.covers(range)) {
+            return false;
+        }
+        long end = range.offset() + range.length();
+        long last = cached.sums().endOfChunkBefore(end);
+        for (long start = cached.sums().startOfChunkAt(range.offset()); start < last; start += PageCache.MOST_BYTES) {
+            ByteBuffer chunks = file.read(start, (int) Math.min(PageCache.MOST_BYTES, last - start), disk);
+            if (chunks == null || !cached.sums().match(start, chunks)) {
+                return false;
+            }
+            long from = Math.max(start, range.offset());
+            long to = Math.min(start + chunks.limit(), end);
+            chunks.get((int) (from - start), target, at + (int) (from - range.offset()), (int) (to - from));
+        }
+        hits.increment();
+        return true;
+    }
+
     /** One of the disk's threads reads them all, and nobody waits for it. */
     @Override
     public CompletableFuture<List<Optional<byte[]>>> read(List<PackRange> ranges, Executor unused) {
@@ -182,10 +241,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     private Optional<byte[]> readIfHeld(PackRange range) {
         Cached cached = find(range.key());
-        return cached != null
-                        && range.offset() >= 0
-                        && range.length() >= 0
-                        && range.offset() + range.length() <= cached.size()
+        return cached != null && cached.covers(range)
                 ? read(range.key(), cached, range.offset(), range.length())
                 : Optional.empty();
     }
@@ -212,6 +268,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         disk.run(() -> {
             try (lock) {
                 channels.invalidateAll();
+                filesOpenForWorkers().forEach(this::closeForWorkers);
                 if (lock != null) {
                     deletePacks(directory);
                 }
@@ -220,6 +277,10 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
             }
         });
         disk.close();
+    }
+
+    private synchronized List<Path> filesOpenForWorkers() {
+        return List.copyOf(inMemory.keySet());
     }
 
     private synchronized @Nullable Cached find(String key) {
@@ -287,7 +348,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
                 }
                 done += count;
             }
-            if (!cached.sums().match(start, bytes)) {
+            if (!cached.sums().match(start, ByteBuffer.wrap(bytes))) {
                 throw new IOException(file + " has changed");
             }
             int from = (int) (offset - start);
@@ -309,6 +370,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         }
         // After the delete, so that no reader can reopen the file and pin its blocks.
         channels.invalidate(cached.file());
+        closeForWorkers(cached.file());
     }
 
     private static void deletePacks(Path directory) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidewater.server.cache;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -8,8 +9,8 @@ import java.util.zip.CRC32C;
  * it from another pack.
  */
 final class PackSums {
-    /** A gigabyte of packs takes 256 KiB of sums, and a small read takes a few microseconds longer. */
-    private static final int CHUNK_BYTES = 16 << 10;
+    /** A gigabyte of packs takes a megabyte of sums. A read takes whole chunks, which are no larger than the pages that it takes anyway. */
+    private static final int CHUNK_BYTES = 4 << 10;
 
     private final long size;
     private final int[] sums;
@@ -41,11 +42,12 @@ final class PackSums {
         return Math.min(size, startOfChunkAt(offset + CHUNK_BYTES - 1));
     }
 
-    /** Whether these are the pack's whole chunks from {@code start} on. */
-    boolean match(long start, byte[] chunks) {
-        for (int at = 0; at < chunks.length; at += CHUNK_BYTES) {
-            var sum = new CRC32C();
-            sum.update(chunks, at, Math.min(CHUNK_BYTES, chunks.length - at));
+    /** Whether the buffer holds the pack's whole chunks from {@code start} on. If so, its position moves to its limit. */
+    boolean match(long start, ByteBuffer chunks) {
+        var sum = new CRC32C();
+        for (int at = 0, end = chunks.limit(); at < end; at += CHUNK_BYTES) {
+            sum.reset();
+            sum.update(chunks.limit(Math.min(end, at + CHUNK_BYTES)));
             if ((int) sum.getValue() != sums[(int) ((start + at) / CHUNK_BYTES)]) {
                 return false;
             }

@@ -1,9 +1,14 @@
 package io.tidewater.server.cache;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.tidewater.api.table.Generation.PackRange;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskPackCacheTest {
@@ -128,6 +135,41 @@ class DiskPackCacheTest {
             assertThat(found).map(Optional::isPresent).containsExactly(false, true, false);
             assertThat(found.get(1)).contains(pack(0, 100));
             assertThat(List.of(cache.hits(), cache.misses())).containsExactly(1L, 2L);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWorkerReadsWhatIsInMemoryAndLeavesTheRestToTheDisksThreads() throws IOException {
+        try (var cache = new DiskPackCache(dir, () -> 2_000_000)) {
+            byte[] pack = pack(0, 256 * 4096);
+            cache.put("pack", pack);
+            var range = new PackRange("pack", 5000, 600_000);
+            var target = new byte[7 + range.length()];
+            assumeTrue(!Files.getFileStore(dir).type().matches("tmpfs|overlay"), "these may refuse RWF_NOWAIT");
+
+            assertThat(cache.readFromMemory(range, target, 7)).isTrue();
+            assertThat(ByteBuffer.wrap(target, 7, range.length()))
+                    .isEqualTo(ByteBuffer.wrap(pack, 5000, range.length()));
+            assertThat(cache.readFromMemory(new PackRange("pack", pack.length - 1, 2), target, 0))
+                    .isFalse();
+
+            // A direct write drops the file's pages from memory.
+            try (var file = FileChannel.open(packFiles().getFirst(), WRITE, ExtendedOpenOption.DIRECT)) {
+                file.write(ByteBuffer.allocateDirect(pack.length + 4096)
+                        .alignedSlice(4096)
+                        .put(pack)
+                        .flip());
+            }
+            assertThat(cache.readFromMemory(range, target, 7)).isFalse();
+            assertThat(cache.read("pack", 0, pack.length)).contains(pack);
+            assertThat(cache.readFromMemory(range, target, 7)).isTrue();
+
+            pack[500_000] ^= 1;
+            Files.write(packFiles().getFirst(), pack);
+            assertThat(cache.readFromMemory(range, target, 7)).as("damaged").isFalse();
+            cache.evict("pack");
+            assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(dir.toString());
         }
     }
 

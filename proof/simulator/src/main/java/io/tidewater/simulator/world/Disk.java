@@ -1,5 +1,6 @@
 package io.tidewater.simulator.world;
 
+import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.core.port.PackCache;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -80,6 +81,17 @@ public final class Disk implements PackCache {
         misses += holds(key) ? 0 : 1;
         return Optional.ofNullable(packs.get(key))
                 .map(pack -> Arrays.copyOfRange(pack, (int) offset, (int) offset + length));
+    }
+
+    /** One range in eight is taken to be only on the disk. */
+    @Override
+    public boolean readFromMemory(PackRange range, byte[] target, int at) {
+        byte[] pack = packs.get(range.key());
+        if (pack == null || range.length() % 8 == 0) {
+            return false;
+        }
+        System.arraycopy(pack, (int) range.offset(), target, at, range.length());
+        return true;
     }
 
     @Override

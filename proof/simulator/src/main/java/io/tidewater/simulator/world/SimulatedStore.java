@@ -459,6 +459,11 @@ public final class SimulatedStore {
         }
 
         @Override
+        public boolean isLinkFull() {
+            return host.link().out().isFull();
+        }
+
+        @Override
         public String locationOf(String key) {
             return bucket.locationOf(key);
         }

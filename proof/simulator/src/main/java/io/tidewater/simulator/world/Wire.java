@@ -52,6 +52,11 @@ public final class Wire {
         return carriedBytes;
     }
 
+    /** Whether eight or more transfers are taking turns on it. */
+    boolean isFull() {
+        return bytesPerSecond != UNLIMITED && freeAtNanos - world.nowNanos() > 7_000_000_000L / PIECES_A_SECOND;
+    }
+
     boolean isLimited() {
         return bytesPerSecond != UNLIMITED || lossRate > 0;
     }

@@ -6,6 +6,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.memory.DecodingMemory;
+import io.tidewater.core.pack.FetchedRanges;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
@@ -14,6 +15,7 @@ import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -49,12 +51,18 @@ final class PassFiles {
 
     private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
     private long unstoredBytes;
-    private boolean hasCopied;
+    private volatile boolean hasCopied;
 
-    /** Some files of a piece, and the rest of it. */
-    private record Step(int piece, Lake.Encoded encoded, Iterator<Lake.Encoded> rest) {
-        static Step of(int piece, Iterator<Lake.Encoded> steps) {
-            return new Step(piece, steps.next(), steps);
+    /** Some files of a piece, and the rest of it, which still reads the {@code fetched} ranges. */
+    private record Step(int piece, Lake.Encoded encoded, Iterator<Lake.Encoded> rest, FetchedRanges fetched) {
+        /** Makes the next files. After the last ones the same core can use the ranges' buffer again for its next pass. */
+        static Step of(int piece, Iterator<Lake.Encoded> steps, FetchedRanges fetched) {
+            Lake.Encoded encoded = steps.next();
+            if (steps.hasNext()) {
+                return new Step(piece, encoded, steps, fetched);
+            }
+            fetched.release();
+            return new Step(piece, encoded, Collections.emptyIterator(), FetchedRanges.of(List.of()));
         }
     }
 
@@ -68,7 +76,7 @@ final class PassFiles {
 
     /** Gives the files, in the order of their rows, once all are encoded. The last ones may not be {@link #stored} yet. */
     CompletableFuture<List<DataFile>> make(String keyPrefix, Workers.Worker worker) {
-        return Futures.allOf(IntStream.range(0, PIECES_AT_ONCE)
+        return Futures.allOf(IntStream.range(0, Math.min(PIECES_AT_ONCE, pieceCount))
                         .mapToObj(_ -> nextPiece(keyPrefix, worker).whenComplete((_, _) -> pieces.clear()))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> {
@@ -102,24 +110,32 @@ final class PassFiles {
         }
         TableDefinition table = tablet.definition();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
+        DecodingMemory.Lease memory = worker.leaseDecodingMemory();
+        CompletableFuture<Step> first = reader.fetchFor(
+                piece.packed(), worker, fetched -> encode(table, piece, prefix, fetched, worker, memory));
+        return store(first, Futures.done(), keyPrefix, worker, memory).whenComplete((_, _) -> memory.giveBack());
+    }
+
+    /** Makes a piece's first step. Runs in a slice of the worker. */
+    private CompletableFuture<Step> encode(
+            TableDefinition table,
+            PassChunk piece,
+            String prefix,
+            FetchedRanges fetched,
+            Workers.Worker worker,
+            DecodingMemory.Lease memory) {
         Lake lake = context.env().lake();
         Lake.Effort effort = worker.effort();
-        hasCopied |= effort == Lake.Effort.COPY;
-        DecodingMemory.Lease memory = worker.leaseDecodingMemory();
-        CompletableFuture<Step> first = reader.fetch(piece.packed())
-                .thenComposeAsync(
-                        ranges -> {
-                            List<Block> blocks = piece.blocks(ranges);
-                            Function<List<Block>, Step> join =
-                                    rows -> Step.of(piece.number(), lake.join(table, rows, prefix, pieceCount, effort));
-                            long decodingBytes =
-                                    UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES);
-                            return decodingBytes == 0 && piece.loggedBytes() >= SIDE_BY_SIDE_BYTES
-                                    ? encodeSideBySide(table, blocks, worker).thenApply(join)
-                                    : memory.take(decodingBytes, () -> join.apply(blocks), worker);
-                        },
-                        worker);
-        return store(first, Futures.done(), keyPrefix, worker, memory).whenComplete((_, _) -> memory.giveBack());
+        if (effort == Lake.Effort.COPY) {
+            hasCopied = true;
+        }
+        List<Block> blocks = piece.blocks(fetched.ranges());
+        Function<List<Block>, Step> join =
+                rows -> Step.of(piece.number(), lake.join(table, rows, prefix, pieceCount, effort), fetched);
+        long decodingBytes = UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES);
+        return decodingBytes == 0 && piece.loggedBytes() >= SIDE_BY_SIDE_BYTES
+                ? encodeSideBySide(table, blocks, worker).thenApply(join)
+                : memory.take(decodingBytes, () -> join.apply(blocks), worker);
     }
 
     /** Encodes the logged rows as a pack would, a run to a slice. The thread that ends last goes on with them all. */
@@ -149,12 +165,13 @@ final class PassFiles {
             CompletableFuture<Void> stored = context.upload(step.encoded.uploads(), worker.due());
             long bytes =
                     step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
-            worker.uploads(bytes, stored);
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
+                int piece = step.piece;
+                FetchedRanges fetched = step.fetched;
                 watch(before, worker, memory);
                 return before.thenCompose(_ -> store(
-                        Futures.supplyAsync(() -> Step.of(step.piece, rest), worker),
+                        Futures.supplyAsync(() -> Step.of(piece, rest, fetched), worker),
                         stored,
                         keyPrefix,
                         worker,

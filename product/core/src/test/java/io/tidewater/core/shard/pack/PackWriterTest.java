@@ -51,7 +51,7 @@ class PackWriterTest {
     private final ThreadScheduler loop = new ThreadScheduler("test", Throwable::printStackTrace);
 
     private final WorkerPool pool =
-            new WorkerPool(Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run);
+            new WorkerPool(Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run, 1, () -> false);
     private final List<String> encoded = new ArrayList<>();
 
     @Test
