@@ -14,10 +14,13 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.ListedStatistics;
 import io.tidewater.lake.iceberg.FileDetails;
+import io.tidewater.lake.merge.PartitionedBlocks.Undecoded;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.FilePages;
 import io.tidewater.lake.object.RawBytes;
 import io.tidewater.lake.parquet.FileSummary;
+import io.tidewater.lake.parquet.FlatBatches;
+import io.tidewater.lake.parquet.GroupPart;
 import io.tidewater.lake.parquet.PageBlocks;
 import io.tidewater.store.Body;
 import java.nio.ByteBuffer;
@@ -67,7 +70,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private final FilePages pages;
     private final int mostFiles;
     private final Iterator<List<Block>> runs;
-    private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
+    private final SequencedMap<Target, List<Supplier<Iterator<GroupPart>>>> sorted = new LinkedHashMap<>();
     private final Map<Integer, Shape> shapes = new HashMap<>();
 
     /** The one shape of all the rows, if a file for each schema would change their order. */
@@ -136,11 +139,11 @@ public final class BlockJoiner implements Iterator<Encoded> {
             var next = sorted.pollFirstEntry();
             Shape shape = shapeOf(next.getKey().schemaId);
             Schema schema = PartitionedBlocks.writtenSchema(shape.schema);
-            Iterator<ByteBuffer> blocks = Iterators.flatMap(next.getValue().iterator(), Supplier::get);
+            Iterator<GroupPart> blocks = Iterators.flatMap(next.getValue().iterator(), Supplier::get);
             PageBlocks.Joined file;
             Body body;
             try (FilePages.Writer out = pages.newFile()) {
-                file = PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel), effort, out);
+                file = PageBlocks.join(schema, blocks, effort, out);
                 body = out.finish();
             }
             if (blocks.hasNext()) {
@@ -174,8 +177,11 @@ public final class BlockJoiner implements Iterator<Encoded> {
                         codec.decode(table.schemas().get(schemaId), run),
                         rows -> Projections.inSlices(rows, shape.schema));
             } else if (run.getFirst().form() == Block.Form.COLUMNS) {
-                run.forEach(
-                        block -> add(schemaId, PartitionedBlocks.labelOf(block.bytes()), () -> List.of(block.bytes())));
+                for (Block block : run) {
+                    add(schemaId, PartitionedBlocks.labelOf(block.bytes()), () -> partsOf(List.of(block.bytes())));
+                }
+            } else if (codec.undecoded(table, run) instanceof Undecoded(byte[] label, FlatBatches batches)) {
+                add(schemaId, ByteBuffer.wrap(label), () -> List.<GroupPart>of(batches).iterator());
             } else {
                 decodingSchemaId = schemaId;
                 decoding = codec.decode(table.schemas().get(schemaId), run);
@@ -211,12 +217,17 @@ public final class BlockJoiner implements Iterator<Encoded> {
                 held += encoded.stream().mapToLong(ByteBuffer::remaining).sum();
                 blocks = () -> encoded;
             }
-            add(schemaId, ByteBuffer.wrap(part.label()), blocks);
+            Supplier<List<ByteBuffer>> own = blocks;
+            add(schemaId, ByteBuffer.wrap(part.label()), () -> partsOf(own.get()));
         }
         return held;
     }
 
-    private void add(int sentSchemaId, ByteBuffer label, Supplier<List<ByteBuffer>> blocks) {
+    private static Iterator<GroupPart> partsOf(List<ByteBuffer> blocks) {
+        return Iterators.map(blocks.iterator(), block -> GroupPart.of(PartitionedBlocks.withoutLabel(block)));
+    }
+
+    private void add(int sentSchemaId, ByteBuffer label, Supplier<Iterator<GroupPart>> parts) {
         int schemaId = shared == null ? sentSchemaId : shared.schemaId;
         var target = new Target(schemaId, label);
         if (written + sorted.size() >= mostFiles && !sorted.containsKey(target)) {
@@ -224,7 +235,6 @@ public final class BlockJoiner implements Iterator<Encoded> {
                     schemaId,
                     ByteBuffer.wrap(codec.partitionerOf(table, schemaId).labelOfNone()));
         }
-        sorted.computeIfAbsent(target, _ -> new ArrayList<>())
-                .add(() -> blocks.get().iterator());
+        sorted.computeIfAbsent(target, _ -> new ArrayList<>()).add(parts);
     }
 }

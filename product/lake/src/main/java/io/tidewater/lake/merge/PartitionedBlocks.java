@@ -14,11 +14,13 @@ import io.tidewater.lake.compat.RequiredFields;
 import io.tidewater.lake.compat.StoredNames;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.PartitionSpecs;
+import io.tidewater.lake.parquet.FlatBatches;
 import io.tidewater.lake.parquet.PageBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Pack blocks that each hold one partition's rows, labelled with the start of their file's {@link FileDetails}. */
 public final class PartitionedBlocks implements BlockCodec {
@@ -29,6 +31,10 @@ public final class PartitionedBlocks implements BlockCodec {
 
     private static final int GROWTH_ALLOWANCE_BYTES = 4 << 10;
 
+    /** Logged batches whose rows all have this label. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Undecoded(byte[] label, FlatBatches batches) {}
+
     private final PartitionSpecs specs;
 
     public PartitionedBlocks(PartitionSpecs specs) {
@@ -38,13 +44,19 @@ public final class PartitionedBlocks implements BlockCodec {
     @Override
     public List<Block> encode(TableDefinition table, List<Block> run) {
         int schemaId = run.getFirst().schemaId();
-        RowBatch rows = Block.decodeBatches(table.schemas().get(schemaId), run);
-        List<Partitioner.Part> parts = partitionerOf(table, schemaId).split(rows, MOST_PARTITIONS);
+        Schema schema = table.schemas().get(schemaId);
+        long room = GROWTH_ALLOWANCE_BYTES
+                + MOST_GROWTH * run.stream().mapToLong(Block::sizeBytes).sum();
+        Undecoded whole = undecoded(table, run);
+        if (whole != null) {
+            ByteBuffer block = PageBlocks.encode(whole.label, writtenSchema(schema), whole.batches);
+            return block.remaining() > room ? run : List.of(new Block(schemaId, Block.Form.COLUMNS, block));
+        }
+        List<Partitioner.Part> parts =
+                partitionerOf(table, schemaId).split(Block.decodeBatches(schema, run), MOST_PARTITIONS);
         if (parts.size() > MOST_PARTITIONS) {
             return run;
         }
-        long room = GROWTH_ALLOWANCE_BYTES
-                + MOST_GROWTH * run.stream().mapToLong(Block::sizeBytes).sum();
         var blocks = new ArrayList<Block>(parts.size());
         for (Partitioner.Part part : parts) {
             for (ByteBuffer block : blocksOf(part, Effort.COMPRESS)) {
@@ -56,6 +68,17 @@ public final class PartitionedBlocks implements BlockCodec {
             }
         }
         return blocks;
+    }
+
+    /** Null unless the run is of batches that can go straight to pages, and are seen to lie in one partition. */
+    @Nullable
+    Undecoded undecoded(TableDefinition table, List<Block> run) {
+        int schemaId = run.getFirst().schemaId();
+        FlatBatches batches = run.getFirst().form() == Block.Form.BATCH
+                ? FlatBatches.of(table.schemas().get(schemaId), run)
+                : null;
+        byte[] label = batches == null ? null : partitionerOf(table, schemaId).labelOfAll(batches);
+        return batches == null || label == null ? null : new Undecoded(label, batches);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.IcebergValues;
+import io.tidewater.lake.parquet.FlatBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,6 +116,20 @@ final class Partitioner {
         return List.copyOf(parts.values());
     }
 
+    /** The label of the rows' one partition, if their extremes show that they have only one. */
+    byte @Nullable [] labelOfAll(FlatBatches batches) {
+        @Nullable Object[] values = new Object[sources.size()];
+        for (int i = 0; i < values.length; i++) {
+            Source source = sources.get(i);
+            FlatBatches.Extremes times = source.byPeriod && source.column >= 0 ? batches.extremesOf(source.column) : null;
+            if (times == null || !isOnePeriod(source, times.least(), times.greatest())) {
+                return null;
+            }
+            values[i] = times.least();
+        }
+        return FileDetails.label(spec, partitionOf(values));
+    }
+
     /** For a file whose rows may lie in any partitions. */
     byte[] labelOfNone() {
         return FileDetails.label(spec, List.of());
@@ -134,6 +149,10 @@ final class Partitioner {
             least = Math.min(least, time);
             greatest = Math.max(greatest, time);
         }
+        return isOnePeriod(source, least, greatest);
+    }
+
+    private static boolean isOnePeriod(Source source, long least, long greatest) {
         return Math.floorDiv(least, MICROS_PER_HOUR) == Math.floorDiv(greatest, MICROS_PER_HOUR)
                 || source.transform.apply(least).equals(source.transform.apply(greatest));
     }
@@ -143,14 +162,24 @@ final class Partitioner {
                 || (value instanceof ByteBuffer bytes && bytes.remaining() > LONGEST_VALUE);
     }
 
-    /** Empty for a row of one of the {@link DisputedPartitions}, or with a value that is too long. */
     private List<@Nullable Object> partitionOf(RowBatch batch, int row) {
         @Nullable Object[] values = new Object[sources.size()];
         for (int i = 0; i < values.length; i++) {
             int column = sources.get(i).column;
-            Object value = column < 0
+            values[i] = column < 0
                     ? null
                     : IcebergValues.get(batch.schema().field(column).type(), batch.column(column), row);
+        }
+        return partitionOf(values);
+    }
+
+    /**
+     * Transforms a row's values of the source columns in place. Empty for a row of one of the {@link DisputedPartitions}, or with a value
+     * that is too long.
+     */
+    private List<@Nullable Object> partitionOf(@Nullable Object[] values) {
+        for (int i = 0; i < values.length; i++) {
+            Object value = values[i];
             if (value != null) {
                 Object transformed = sources.get(i).transform.apply(value);
                 if (isTooLong(transformed) || sources.get(i).isDisputed.test(value, transformed)) {

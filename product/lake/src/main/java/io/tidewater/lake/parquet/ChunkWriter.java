@@ -61,8 +61,14 @@ final class ChunkWriter {
         work.pages.truncate(0);
     }
 
-    /** Takes the segment at the block's position, which moves past it. */
-    void addSegment(ByteBuffer block) {
+    /** Takes the column at the position of a little-endian block, which moves past it. */
+    void addSegments(ByteBuffer block) {
+        for (int segments = block.getInt(); segments > 0; segments--) {
+            addSegment(block);
+        }
+    }
+
+    private void addSegment(ByteBuffer block) {
         int ownSlots = Varint.read(block);
         int ownNulls = Varint.read(block);
         slots += ownSlots;

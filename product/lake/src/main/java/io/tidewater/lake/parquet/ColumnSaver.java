@@ -42,11 +42,17 @@ final class ColumnSaver {
     void add(RowBatch batch, int fromRow, int toRow, long rowBytes) {
         int step = Math.clamp(OpenPage.FULL_BYTES / rowBytes, 1, MAX_ROWS_PER_STEP);
         for (int row = fromRow; row < toRow; row += step) {
-            if (page.isFull()) {
-                closeSegment();
-            }
+            var _ = pageWithRoom();
             shredder.add(batch, row, Math.min(toRow, row + step));
         }
+    }
+
+    /** The open page, to which the caller may add up to another full page's worth of whole rows. */
+    OpenPage pageWithRoom() {
+        if (page.isFull()) {
+            closeSegment();
+        }
+        return page;
     }
 
     void finish() {

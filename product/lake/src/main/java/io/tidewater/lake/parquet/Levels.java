@@ -59,6 +59,15 @@ final class Levels {
         }
     }
 
+    /** The same from a bitmap, which has a bit set for each null. */
+    void addUnless(byte[] bytes, int bitmap, int count) {
+        int at = singles.extend(count);
+        byte[] levels = singles.array();
+        for (int slot = 0; slot < count; slot++) {
+            levels[at + slot] = (byte) (~bytes[bitmap + (slot >>> 3)] >> (slot & 7) & 1);
+        }
+    }
+
     /** Adds the levels that {@link #write} put at the segment's position, and moves past them. */
     void read(ByteBuffer segment, int count, int most, Workspace work) {
         BitUnpacker in = BitUnpacker.behindLength(segment, most);

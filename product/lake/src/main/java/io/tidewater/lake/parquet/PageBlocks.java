@@ -24,7 +24,7 @@ public final class PageBlocks {
     /** A quarter of a row group, measured in memory. It is enough that even a wide table's pages are not small. */
     static final long MOST_BYTES = 8 << 20;
 
-    private static final int MOST_ROWS = 1 << 18;
+    static final int MOST_ROWS = 1 << 18;
 
     /** Rows {@code from} up to {@code to} of a batch. */
     record Rows(RowBatch batch, int from, int to, long rowBytes) {
@@ -42,14 +42,32 @@ public final class PageBlocks {
         int step = (int) Math.min(MOST_ROWS, Math.ceilDiv(MOST_BYTES, rowBytes));
         try (var work = Workspace.borrow()) {
             for (int from = 0; from < batch.rowCount(); from += step) {
-                work.block.truncate(0);
-                work.block.writeVarint(label.length);
-                work.block.write(label, 0, label.length);
+                begin(label, work);
                 var rows = new Rows(batch, from, Math.min(batch.rowCount(), from + step), rowBytes);
                 blocks.add(encode(batch.schema(), List.of(rows), work, effort));
             }
         }
         return blocks;
+    }
+
+    /** The same for logged batches, which make one block. The schema is theirs as it is written. */
+    public static ByteBuffer encode(byte[] label, Schema schema, FlatBatches batches) {
+        try (var work = Workspace.borrow()) {
+            begin(label, work);
+            work.block.writeVarint(batches.rows());
+            work.block.writeVarint((int) batches.sizeBytes());
+            for (Leaf leaf : WrittenSchema.of(schema).leaves()) {
+                batches.saveColumn(leaf, work, Effort.COMPRESS);
+            }
+            batches.expectEnd();
+            return ByteBuffer.wrap(work.block.toArray());
+        }
+    }
+
+    private static void begin(byte[] label, Workspace work) {
+        work.block.truncate(0);
+        work.block.writeVarint(label.length);
+        work.block.write(label, 0, label.length);
     }
 
     static ByteBuffer encode(Schema schema, List<Rows> rows, Effort effort) {
@@ -78,12 +96,12 @@ public final class PageBlocks {
     /** What a file's manifest entry will say, and how much of it is not compressed. */
     public record Joined(FileSummary summary, long rawBytes) {}
 
-    /** Writes a file of the next blocks, which have no label, and leaves those that it has no room for. */
-    public static Joined join(Schema schema, Iterator<ByteBuffer> blocks, Effort effort, OutputStream out) {
+    /** Writes a file of the next parts, and leaves those that it has no room for. */
+    public static Joined join(Schema schema, Iterator<GroupPart> parts, Effort effort, OutputStream out) {
         try {
             var writer = new ParquetWriter(Shape.full(schema), out, effort);
-            while (!writer.isFull() && blocks.hasNext()) {
-                writer.writeBlock(blocks.next());
+            while (!writer.isFull() && parts.hasNext()) {
+                writer.write(parts.next());
             }
             FileSummary summary = writer.finish();
             return new Joined(summary, writer.rawBytes());
@@ -99,7 +117,7 @@ public final class PageBlocks {
         try {
             var writer = new ParquetWriter(Shape.full(schema), file, Effort.COMPRESS);
             for (ByteBuffer block : blocks) {
-                writer.writeBlock(block);
+                writer.write(GroupPart.of(block));
             }
             long rows = writer.finish().rows();
             byte[] bytes = file.array();

@@ -1,7 +1,6 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.lake.compat.FileSchemas.Shape;
@@ -11,8 +10,6 @@ import io.tidewater.parquet.Footer;
 import io.tidewater.parquet.RowGroupReader;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
@@ -52,7 +49,7 @@ public final class ParquetWriter {
     private final long[] columnBytes;
     private final long[] columnNulls;
     private final List<PageBlocks.Rows> pending = new ArrayList<>();
-    private final List<ByteBuffer> blocks = new ArrayList<>();
+    private final List<GroupPart> blocks = new ArrayList<>();
     private int groupRows = ROW_GROUP_ROWS;
     private int pendingRows;
     private long pendingBytes;
@@ -136,12 +133,11 @@ public final class ParquetWriter {
         return copied != null;
     }
 
-    /** Takes a block of this schema. */
-    void writeBlock(ByteBuffer shared) throws IOException {
-        ByteBuffer block = shared.slice().order(ByteOrder.LITTLE_ENDIAN);
-        rowsInBlocks += Varint.read(block);
-        bytesInBlocks += Varint.read(block);
-        blocks.add(block);
+    /** Takes rows of this schema. */
+    void write(GroupPart part) throws IOException {
+        rowsInBlocks += part.rows();
+        bytesInBlocks += part.sizeBytes();
+        blocks.add(part);
         if (bytesInBlocks >= ROW_GROUP_BYTES || rowsInBlocks >= groupRows) {
             writeRowGroup();
         }
@@ -198,7 +194,7 @@ public final class ParquetWriter {
     }
 
     private void writePending() throws IOException {
-        writeBlock(PageBlocks.encode(schema, pending, effort));
+        write(GroupPart.of(PageBlocks.encode(schema, pending, effort)));
         pending.clear();
         pendingRows = 0;
         pendingBytes = 0;
@@ -210,14 +206,14 @@ public final class ParquetWriter {
         var bounds = new ArrayList<Bounds>();
         long uncompressedBytes = 0;
         var chunks = new ArrayList<ColumnChunk>(written.leaves().size());
-        try (var work = Workspace.borrow(bytesInBlocks < LEAST_RAW_GROUP_BYTES ? Effort.COMPRESS : effort)) {
+        try (var work = Workspace.borrow(bytesInBlocks < LEAST_RAW_GROUP_BYTES ? Effort.COMPRESS : effort);
+                var spare = Workspace.borrow()) {
             for (Leaf leaf : written.leaves()) {
+                spare.block.truncate(0);
                 var writer = new ChunkWriter(leaf, work);
                 if (blanks == null || !blanks.writeTo(writer, leaf, (int) rowsInBlocks)) {
-                    for (ByteBuffer block : blocks) {
-                        for (int segments = block.getInt(); segments > 0; segments--) {
-                            writer.addSegment(block);
-                        }
+                    for (GroupPart part : blocks) {
+                        part.addColumn(leaf, writer, spare, effort);
                     }
                 }
                 ColumnMetaData chunk = writer.finish(out, end);
@@ -228,8 +224,8 @@ public final class ParquetWriter {
             }
             rawBytes += work.rawBytes();
         }
-        if (blocks.stream().anyMatch(ByteBuffer::hasRemaining)) {
-            throw new IOException("a block has more columns than its schema");
+        for (GroupPart part : blocks) {
+            part.expectEnd();
         }
         add(
                 new RowGroup(chunks, uncompressedBytes, rowsInBlocks)

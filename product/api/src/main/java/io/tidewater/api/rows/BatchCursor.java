@@ -1,0 +1,79 @@
+package io.tidewater.api.rows;
+
+import static io.tidewater.api.rows.BatchInput.NO_NULLS;
+
+import io.tidewater.api.schema.Field;
+import java.nio.ByteBuffer;
+
+/**
+ * Steps through the columns of a batch in the {@link BatchCodec} encoding, for a caller that copies their bytes without decoding
+ * them. It takes only columns that are not nested. It checks the structure, and trusts the values to have been validated.
+ */
+public final class BatchCursor {
+    private final BatchInput in;
+    private final int rows;
+    private BatchInput lengths;
+    private int nulls = NO_NULLS;
+    private int present;
+    private int valuesAt;
+
+    /** It starts before the first column, and leaves the buffer as it is. */
+    public BatchCursor(ByteBuffer batch, int columns) {
+        in = BatchInput.of(batch);
+        rows = in.checkSlots(in.readVarint(), columns);
+        lengths = in;
+    }
+
+    public int rows() {
+        return rows;
+    }
+
+    /** Moves to the next column, which is this field. */
+    public void next(Field field) {
+        nulls = in.readNulls(!field.required(), rows);
+        present = nulls == NO_NULLS ? rows : rows - in.countNulls(nulls, rows);
+        Layout layout = Layout.of(field.type());
+        if (layout != Layout.BYTES) {
+            valuesAt = in.take((long) present * layout.slotBytes());
+        } else if (Layout.isWide(field.type())) {
+            valuesAt = in.take((long) present * Layout.WIDE_BYTES);
+        } else {
+            lengths = in.from(in.position());
+            valuesAt = in.take(in.sumLengths(present));
+        }
+    }
+
+    /** Fails if the batch goes on after this column. */
+    public void expectEnd() {
+        in.expectEnd();
+    }
+
+    /** The array that the positions below refer to. */
+    public byte[] bytes() {
+        return in.bytes;
+    }
+
+    /** How many of the column's values are not null. */
+    public int present() {
+        return present;
+    }
+
+    /** Where its bitmap starts, which has a bit set for each null. Only if some values are not {@link #present}. */
+    public int nullsAt() {
+        return nulls;
+    }
+
+    /** Where the values that are not null start. Nothing lies between them. */
+    public int valuesAt() {
+        return valuesAt;
+    }
+
+    public int valuesBytes() {
+        return in.position() - valuesAt;
+    }
+
+    /** In a column of strings or binaries, the length of the next value that is not null. */
+    public int nextLength() {
+        return lengths.readVarint();
+    }
+}
