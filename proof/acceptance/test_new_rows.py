@@ -78,6 +78,16 @@ def test_every_interface_gives_the_rows_since_a_position(frail: FrailCluster) ->
         assert b"position: " not in frail.run("scan", CLICKS, "--since", "start", "--limit", "1").stderr
 
         assert_refused(receipts[2].scan(since=position), "later than this receipt")
+
+        # Each interface also tells what a checkpoint took, if it had rows to merge.
+        assert last.work is not None and last.work.files == 1 and last.work.bytes > 0
+        assert line["work"] is None and "work" not in answer
+        with tw.stream(CLICKS, "producer") as stream:
+            stream.append([{"id": 201}])
+        assert post(frail, f"{CLICKS}/checkpoint")["work"]["files"] == 1
+        with tw.stream(CLICKS, "producer") as stream:
+            stream.append([{"id": 202}])
+        assert re.search(rb"queued for \d+ ms, .* ms: 1 file, ", frail.run("checkpoint", CLICKS).stdout)
         assert_refused(last.scan(since=""), "must be a receipt's position")
         tw.drop_table(CLICKS)
         tw.create_table(CLICKS, IDS)

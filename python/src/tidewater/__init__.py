@@ -9,7 +9,7 @@ from ._delete import Deletion
 from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace
 from ._read._checkpoint import Progress, Ticket
-from ._read._results import Receipt, Scan
+from ._read._results import CheckpointWork, Receipt, Scan
 from ._stats import Activity, Ranking, TableStats, Top
 from ._tables import Retention, StreamState, Table
 from ._write._job import Job, JobOutput, JobState
@@ -18,6 +18,7 @@ from ._write._transaction import Transaction, TransactionState
 
 __all__ = [
     "Activity",
+    "CheckpointWork",
     "Client",
     "Deletion",
     "ErrorCode",

@@ -1,7 +1,7 @@
 """Rows that Arrow, pandas, Polars and DuckDB can open."""
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from datetime import UTC, datetime
 from importlib.util import find_spec
 from typing import TYPE_CHECKING, Any, Self
@@ -154,13 +154,28 @@ class Scan:
 
 
 @dataclass(frozen=True)
+class CheckpointWork:
+    """Where a checkpoint's time went, and the data files that it wrote. Of several tablets, the times are the slowest's."""
+
+    queued_millis: int
+    encoding_millis: int
+    uploading_millis: int
+    files: int
+    bytes: int
+
+    @classmethod
+    def from_reply(cls, work: Message | None) -> Self | None:
+        return None if work is None else cls(*(work[each.name] for each in fields(cls)))
+
+
+@dataclass(frozen=True)
 class Receipt:
     """A version of a base table that holds every write acknowledged before its checkpoint began.
 
     Its methods read exactly that version, with no keys. Any Iceberg reader can open `metadata_location` in the store
     until `readable_until`, unless it starts with `checkpoint-again://` because files are being rewritten. `snapshot_id`
     is None for a table without rows. `position` is a short text that never expires: save it, and scan a later receipt
-    `since` it.
+    `since` it. `work` says why the checkpoint took as long as it did, and is None if it had no rows to merge.
     """
 
     table: str
@@ -171,6 +186,7 @@ class Receipt:
     published: list[int]
     position: str
     _session: Callable[[], Session] = field(repr=False, compare=False)
+    work: CheckpointWork | None = field(default=None, compare=False)
 
     @classmethod
     def from_reply(cls, receipt: Message, session: Callable[[], Session]) -> Self:
@@ -183,6 +199,7 @@ class Receipt:
             receipt["published"],
             receipt["position"],
             session,
+            CheckpointWork.from_reply(receipt.get("work")),
         )
         session().reads.note(made.table, Read(made.pinned_name, made.position, taken_now=True))
         return made

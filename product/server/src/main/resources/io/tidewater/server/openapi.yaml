@@ -1480,6 +1480,17 @@ components:
         readable_until_millis: {type: integer, format: int64}
         position: {type: string, examples: [57-5f0c2a527d1e]}
         published: {type: array, items: {type: integer, format: int64}}
+        work: {$ref: '#/components/schemas/CheckpointWork'}
+    CheckpointWork:
+      type: object
+      description: What a checkpoint took, if it had rows to merge. Of several passes, the times are those of the slowest.
+      required: [queued_millis, encoding_millis, uploading_millis, files, bytes]
+      properties:
+        queued_millis: {type: integer, format: int64}
+        encoding_millis: {type: integer, format: int64}
+        uploading_millis: {type: integer, format: int64}
+        files: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
     TransactionState:
       type: object
       required: [name, token, commits, rows]

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
@@ -800,6 +801,7 @@ public sealed interface Call<R extends Reply> {
      * A tablet offers its committed merges to the home, which answers once they are published.
      *
      * @param listKey the object that holds the merges instead, if they are too large for a call
+     * @param work what they took, if a checkpoint waited for them. It is sent from level 5
      */
     @JsonTypeName("offer")
     record Offer(
@@ -807,6 +809,7 @@ public sealed interface Call<R extends Reply> {
             String tableId,
             List<Merge> merges,
             @Nullable String listKey,
+            @Nullable CheckpointWork work,
             long incarnation) implements ToTablet<Reply.Done>, BetweenShards {}
 
     /** Sets {@link NamespaceRules#mixedCase}, and is answered once every shard has it. */

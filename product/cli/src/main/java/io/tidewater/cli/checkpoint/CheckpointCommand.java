@@ -1,12 +1,14 @@
 package io.tidewater.cli.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.text.Words;
 import io.tidewater.api.time.Futures;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
@@ -44,7 +46,8 @@ public final class CheckpointCommand extends ClientAction {
             String tableId,
             List<Long> published,
             String position,
-            String pinnedName) {}
+            String pinnedName,
+            @Nullable CheckpointWork work) {}
 
     @Parameters(paramLabel = "TABLE", arity = "0..*", description = "The tables, which are checkpointed side by side.")
     private List<TableName> tables = new ArrayList<>();
@@ -153,8 +156,25 @@ public final class CheckpointCommand extends ClientAction {
                         receipt.tableId(),
                         receipt.published(),
                         receipt.position(),
-                        PinnedName.of(receipt)),
-                "%s: %s, readable until %s, position %s\n  %s"
-                        .formatted(receipt.table(), version, until, receipt.position(), receipt.metadataLocation()));
+                        PinnedName.of(receipt),
+                        receipt.work()),
+                "%s: %s, readable until %s, position %s\n  %s%s"
+                        .formatted(
+                                receipt.table(),
+                                version,
+                                until,
+                                receipt.position(),
+                                receipt.metadataLocation(),
+                                lineOf(receipt.work())));
+    }
+
+    private static String lineOf(@Nullable CheckpointWork work) {
+        return work == null ? "" : "\n  queued for %s ms, encoded for %s ms and uploaded for %s ms: %s, %s"
+                    .formatted(
+                            Units.number(work.queuedMillis()),
+                            Units.number(work.encodingMillis()),
+                            Units.number(work.uploadingMillis()),
+                            Words.counted(work.files(), "file"),
+                            Units.size(work.bytes()));
     }
 }

@@ -79,6 +79,9 @@ public interface Workers {
         /** Whether a core has taken its first slice. Until then a checkpoint's pass is as good as queued. */
         boolean hasBegun();
 
+        /** When that was, by the loop's clock. */
+        long begunNanos();
+
         /** How to make its next files, by what the node is short of now. Ask in the slice that makes them. */
         Effort effort();
 

@@ -38,6 +38,7 @@ final class TimeSlices {
         private long lastNanos = FIRST_GUESS_NANOS;
 
         private volatile boolean hasBegun;
+        private volatile long begunNanos = clock.nanoTime();
         private int unfinished;
         private long idleSinceNanos = clock.nanoTime();
 
@@ -47,6 +48,10 @@ final class TimeSlices {
 
         boolean hasBegun() {
             return hasBegun;
+        }
+
+        long begunNanos() {
+            return begunNanos;
         }
 
         /** About how many jobs are ahead of its next slice. */
@@ -101,7 +106,10 @@ final class TimeSlices {
         synchronized (this) {
             job = queue.take(start);
             slice = job.slices.remove();
-            job.hasBegun = true;
+            if (!job.hasBegun) {
+                job.begunNanos = start;
+                job.hasBegun = true;
+            }
             job.requeue();
         }
         slice.run();

@@ -112,6 +112,11 @@ public final class WorkerPool implements Workers {
             return computing.hasBegun();
         }
 
+        @Override
+        public long begunNanos() {
+            return computing.begunNanos();
+        }
+
         /** Whether it has started without a place, and no core has taken it yet. */
         private boolean isAsGoodAsQueued() {
             return !hasBegun() && !placed.contains(this);

@@ -4,6 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.cluster.NodeStatus;
@@ -50,6 +51,28 @@ class CheckpointTest {
         var uploads = story.hold(uploading(ToyLake.DATA_SUFFIX));
         story.pass(2);
         uploads.lift();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReceiptTellsWhatThePassesOfBothTabletsTook(boolean slowStore) {
+        writeTenRows();
+        var checkpoint = story.client.checkpoint(ORDERS);
+        if (slowStore) {
+            slowDownPasses();
+        }
+        CheckpointWork work = story.await(checkpoint).work();
+
+        assertThat(work.files()).isGreaterThanOrEqualTo(2);
+        assertThat(work.bytes()).isPositive();
+        assertThat(work.queuedMillis()).isBetween(0L, 500L);
+        assertThat(work.encodingMillis() + work.uploadingMillis() > 1000).isEqualTo(slowStore);
+        assertThat(story.await(story.client.checkpoint(ORDERS)).work())
+                .as("with nothing to merge")
+                .isNull();
+
+        story.writeTo(1, 1);
+        assertThat(story.await(story.client.checkpoint(ORDERS)).work().files()).isEqualTo(1);
     }
 
     static Stream<Named<Function<Receipt, List<Reply>>>> falseReplies() {

@@ -90,6 +90,7 @@ class UndoneCallsTest {
                         away.definition().id(),
                         List.copyOf(away.generations().merges()),
                         null,
+                        null,
                         manifestOf(1).incarnation()));
         story.pass(1);
         sleeper.wake();

@@ -75,6 +75,7 @@ public final class CheckpointCalls {
     public CompletableFuture<Reply> watch(Call.Watch call, CompletableFuture<?> abandoned) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         long proof = context.log().nextUnsent();
+        long askedNanos = context.env().loop().nanoTime();
         return lookup.expected(ref, tablet -> isCurrent(tablet, call) && wasSealed(tablet, generationsOf(tablet, call)))
                 .thenCompose(tablet -> {
                     if (tablet.isHome() && call.origin() == null) {
@@ -126,7 +127,7 @@ public final class CheckpointCalls {
                     Tablet tablet = lookup.existing(ref);
                     List<Long> generations = generationsOf(tablet, call);
                     return isPublished(tablet, generations)
-                            ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? views.receipt(tablet) : null)
+                            ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? views.receipt(tablet).after(demands.workSince(tablet, askedNanos)) : null)
                             : merger.progressOf(tablet, generations.get(tablet.index()));
                 });
     }
@@ -135,8 +136,13 @@ public final class CheckpointCalls {
     public CompletableFuture<Reply> offer(Call.Offer call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         return lookup.expected(ref, _ -> true)
-                .thenCompose(home -> StoredOffers.fetch(context, call)
-                        .thenCompose(merges -> publisher.merges().offer(home, merges)))
+                .thenCompose(home -> {
+                    if (call.work() != null) {
+                        demands.noteWork(home, call.work());
+                    }
+                    return StoredOffers.fetch(context, call)
+                            .thenCompose(merges -> publisher.merges().offer(home, merges));
+                })
                 .thenApply(_ -> {
                     lookup.existing(ref);
                     return new Reply.Done();

@@ -64,14 +64,18 @@ public final class Seals {
     public CompletableFuture<Reply> seal(Call.Seal call) {
         context.counters().increment(Counters.Count.SEALS);
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
+        Tablet known = context.state().find(ref);
+        if (known != null && call.trigger()) {
+            demands.noteSeal(known);
+        }
+        long askedNanos = context.env().loop().nanoTime();
         CompletableFuture<Outcome> logged = context.log().sealFirst(ref, () -> {
             Tablet tablet = context.state().find(ref);
             if (call.trigger() && tablet != null) {
                 merger.triggerAheadOfSeal(tablet);
             }
         });
-        Tablet known = context.state().find(ref);
-        var sealing = new Sealing(call, known == null ? List.of() : sealOthers(call, known));
+        var sealing = new Sealing(call, askedNanos, known == null ? List.of() : sealOthers(call, known));
         CompletableFuture<Reply> reply = logged.thenCompose(sealing::answer)
                 .whenComplete((_, _) -> sealing.others.forEach(seal -> seal.cancel(false)));
         if (call.trigger() && known != null && sealing.seals(known.definition().tablets())) {
@@ -93,13 +97,15 @@ public final class Seals {
     /** One seal call, until it is answered. */
     private final class Sealing {
         final Call.Seal call;
+        final long askedNanos;
         final List<CompletableFuture<Reply.Sealed>> others;
 
         /** Each tablet's generation as a client sees it, or none if this call does not learn them all. It never fails. */
         final CompletableFuture<List<Long>> ticket = Futures.pending();
 
-        Sealing(Call.Seal call, List<CompletableFuture<Reply.Sealed>> others) {
+        Sealing(Call.Seal call, long askedNanos, List<CompletableFuture<Reply.Sealed>> others) {
             this.call = call;
+            this.askedNanos = askedNanos;
             this.others = others;
         }
 
@@ -121,7 +127,7 @@ public final class Seals {
             if (call.trigger()) {
                 merger.trigger(tablet);
             }
-            Reply.Sealed asLogged = replyTo(sealed, tablet);
+            Reply.Sealed asLogged = replyTo(sealed, tablet, askedNanos);
             if (!seals(sealed.tablets())) {
                 return Futures.completed(asLogged);
             }
@@ -141,7 +147,7 @@ public final class Seals {
                     .loop()
                     .cancelAfter(LONGEST_HOLD, woken)
                     .handle((_, failure) ->
-                            withTicket(failure == null && !tablet.isDropped() ? replyTo(sealed, tablet) : asLogged));
+                            withTicket(failure == null && !tablet.isDropped() ? replyTo(sealed, tablet, askedNanos) : asLogged));
         }
 
         private boolean hasAllItCanGet(Tablet home) {
@@ -175,12 +181,12 @@ public final class Seals {
                 : List.of();
     }
 
-    private Reply.Sealed replyTo(Outcome.Sealed sealed, Tablet tablet) {
+    private Reply.Sealed replyTo(Outcome.Sealed sealed, Tablet tablet, long askedNanos) {
         return new Reply.Sealed(
                 sealed.tableId(),
                 sealed.tablets(),
                 tablet.numbering().shown(sealed.generation()),
-                tablet.isHome() && !publisher.readers().holdsBack(tablet) ? views.receipt(tablet) : null,
+                tablet.isHome() && !publisher.readers().holdsBack(tablet) ? views.receipt(tablet).after(demands.workSince(tablet, askedNanos)) : null,
                 tablet.isHome() ? context.state().origin() : null);
     }
 }

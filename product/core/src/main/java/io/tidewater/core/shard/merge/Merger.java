@@ -300,7 +300,7 @@ public final class Merger {
             }
             stage = new Encoding(worker);
             prefetchBase();
-            var pass = new Pass(context, reader, publisher, tablet, through());
+            var pass = new Pass(context, reader, publisher, demands, tablet, through());
             return pass.run(worker, () -> {
                         stage = new Committing(worker, pass);
                         worker.encoded();

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.merge;
 
+import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -51,7 +52,7 @@ final class Offerer {
         }
         long through = merges.getLast().to();
         marks.keep(demands.dueOfUploads(tablet))
-                .thenCompose(_ -> offer(tablet.definition(), merges))
+                .thenCompose(_ -> offer(tablet, merges))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         context.failures().report("offering " + tablet, tablet, failure);
@@ -67,10 +68,13 @@ final class Offerer {
     }
 
     /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
-    private CompletableFuture<Reply.Done> offer(TableDefinition table, List<Merge> merges) {
+    private CompletableFuture<Reply.Done> offer(Tablet tablet, List<Merge> merges) {
+        TableDefinition table = tablet.definition();
+        CheckpointWork taken = demands.takeWork(tablet);
+        CheckpointWork work = context.env().level().current() >= 5 ? taken : null;
         long incarnation = context.state().incarnation();
         if (StoredOffers.fitsACall(merges)) {
-            return context.call(new Call.Offer(table.name(), table.id(), merges, null, incarnation));
+            return context.call(new Call.Offer(table.name(), table.id(), merges, null, work, incarnation));
         }
         Environment env = context.env();
         return context.uploads().withUploadId(uploadId -> {
@@ -79,7 +83,7 @@ final class Offerer {
                                     () -> MergeList.encode(merges, env.level().current()), env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))
                     .thenCompose(
-                            _ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key, incarnation)));
+                            _ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key, work, incarnation)));
         });
     }
 }

@@ -1,11 +1,14 @@
 package io.tidewater.core.shard.publish;
 
+import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +38,18 @@ public final class Demands {
         /** At a home, while one version is being gathered for a checkpoint: each tablet's generation, as a client sees it. */
         @Nullable
         CompletableFuture<List<Long>> ticket;
+
+        /** When a checkpoint last sealed the tablet here. */
+        long sealedNanos = Long.MAX_VALUE;
+
+        /** What the latest passes took, for receipts to tell. A home has those of the table's other tablets too. */
+        final Deque<Done> passes = new ArrayDeque<>(1);
     }
+
+    private record Done(long nanos, CheckpointWork work) {}
+
+    /** A pass for each tablet of the largest table, several times over. */
+    private static final int MOST_PASSES_KEPT = 256;
 
     private record Waiter(BooleanSupplier ready, CompletableFuture<Void> woken) {}
 
@@ -59,6 +73,48 @@ public final class Demands {
     /** Notes that a checkpoint has begun. It may need nothing of this tablet, and still need the table's next version. */
     public void begin(Tablet tablet) {
         of(tablet).deadline = context.dueNow(tablet.ref().table());
+    }
+
+    /** Notes that a checkpoint is sealing the tablet. Earlier passes are forgotten, unless another checkpoint still waits. */
+    public void noteSeal(Tablet tablet) {
+        Demand demand = of(tablet);
+        demand.sealedNanos = context.env().loop().nanoTime();
+        if (demand.waiters.isEmpty()) {
+            demand.passes.clear();
+        }
+    }
+
+    /** Notes what a pass of the tablet took, or at a home what a pass of any of its table's tablets took. */
+    public void noteWork(Tablet tablet, CheckpointWork work) {
+        Deque<Done> passes = of(tablet).passes;
+        if (passes.size() == MOST_PASSES_KEPT) {
+            passes.remove();
+        }
+        passes.add(new Done(context.env().loop().nanoTime(), work));
+    }
+
+    /** What the passes took that have ended since a call arrived, or since the last seal if that was earlier. Null if none has. */
+    public @Nullable CheckpointWork workSince(Tablet tablet, long askedNanos) {
+        Demand demand = byTablet.get(tablet);
+        if (demand == null) {
+            return null;
+        }
+        CheckpointWork all = null;
+        for (Done pass : demand.passes) {
+            if (pass.nanos >= Math.min(askedNanos, demand.sealedNanos)) {
+                all = all == null ? pass.work : all.and(pass.work);
+            }
+        }
+        return all;
+    }
+
+    /** What the passes of a tablet away from the home have taken since it last told the home. */
+    public @Nullable CheckpointWork takeWork(Tablet tablet) {
+        CheckpointWork all = workSince(tablet, Long.MIN_VALUE);
+        if (all != null) {
+            of(tablet).passes.clear();
+        }
+        return all;
     }
 
     /** Asks for the tablet's generations through this one, and returns whether that is more than was asked for before. */
