@@ -155,7 +155,7 @@ class Scan:
 
 @dataclass(frozen=True)
 class CheckpointWork:
-    """Where a checkpoint's time went, and the data files that it wrote. Of several tablets, the times are the slowest's."""
+    """Where a checkpoint's time went, and the files that it wrote. The times are those of its slowest tablet."""
 
     queued_millis: int
     encoding_millis: int

@@ -51,9 +51,11 @@ final class PassBenchmark {
     private void run(Shape shape) {
         List<Rows> tables = Stream.generate(() -> rowsOf(shape)).limit(TABLES).toList();
         measure(shape, "floor", tables, this::copyAndSum);
-        measure(shape, "packs", tables, rows -> pack(rows.runs).stream()
-                .mapToLong(Block::sizeBytes)
-                .sum());
+        measure(
+                shape,
+                "packs",
+                tables,
+                rows -> pack(rows.runs).stream().mapToLong(Block::sizeBytes).sum());
         for (Effort effort : Effort.values()) {
             measure(shape, effort.name(), tables, rows -> pass(rows, effort));
         }

@@ -46,7 +46,14 @@ public record Receipt(
 
     public Receipt withheld() {
         return new Receipt(
-                table, tableId, WITHHELD + metadataLocation, snapshotId, readableUntilMillis, published, position, work);
+                table,
+                tableId,
+                WITHHELD + metadataLocation,
+                snapshotId,
+                readableUntilMillis,
+                published,
+                position,
+                work);
     }
 
     /** The positive proof that a checkpoint needs: the same table, and every tablet published far enough. */

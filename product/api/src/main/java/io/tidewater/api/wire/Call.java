@@ -810,7 +810,8 @@ public sealed interface Call<R extends Reply> {
             List<Merge> merges,
             @Nullable String listKey,
             @Nullable CheckpointWork work,
-            long incarnation) implements ToTablet<Reply.Done>, BetweenShards {}
+            long incarnation)
+            implements ToTablet<Reply.Done>, BetweenShards {}
 
     /** Sets {@link NamespaceRules#mixedCase}, and is answered once every shard has it. */
     @JsonTypeName("mark_mixed_case")

@@ -169,12 +169,14 @@ public final class CheckpointCommand extends ClientAction {
     }
 
     private static String lineOf(@Nullable CheckpointWork work) {
-        return work == null ? "" : "\n  queued for %s ms, encoded for %s ms and uploaded for %s ms: %s, %s"
-                    .formatted(
-                            Units.number(work.queuedMillis()),
-                            Units.number(work.encodingMillis()),
-                            Units.number(work.uploadingMillis()),
-                            Words.counted(work.files(), "file"),
-                            Units.size(work.bytes()));
+        return work == null
+                ? ""
+                : "\n  queued for %s ms, encoded for %s ms and uploaded for %s ms: %s, %s"
+                        .formatted(
+                                Units.number(work.queuedMillis()),
+                                Units.number(work.encodingMillis()),
+                                Units.number(work.uploadingMillis()),
+                                Words.counted(work.files(), "file"),
+                                Units.size(work.bytes()));
     }
 }

@@ -32,7 +32,13 @@ public final class Pools {
         backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), this::workers);
         state = new StateBudget(memory.pool(MemoryUse.STATE));
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
-        workers = new WorkerPool(settings, memory, env.loop(), new PriorityExecutor(env, backlog::isMemoryWanted), env.cores(), () -> env.store().isLinkFull());
+        workers = new WorkerPool(
+                settings,
+                memory,
+                env.loop(),
+                new PriorityExecutor(env, backlog::isMemoryWanted),
+                env.cores(),
+                () -> env.store().isLinkFull());
         packs = new ReadAhead(reader, env.cache(), env.loop(), memory.pool(MemoryUse.READ_AHEAD));
     }
 

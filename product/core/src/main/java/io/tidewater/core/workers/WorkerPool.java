@@ -312,8 +312,8 @@ public final class WorkerPool implements Workers {
 
     public NodeStatus.PoolStatus status(int failing) {
         int queued = rooms.stream().mapToInt(JobQueue::queued).sum();
-        int waiting =
-                (int) running.values().stream().filter(Running::isAsGoodAsQueued).count();
+        int waiting = (int)
+                running.values().stream().filter(Running::isAsGoodAsQueued).count();
         return new NodeStatus.PoolStatus(
                 workers,
                 running.size() - waiting,
@@ -381,8 +381,9 @@ public final class WorkerPool implements Workers {
         for (int started = 0; started < STARTS_A_TURN; started++) {
             boolean hasPlace = placed.size() < workers;
             List<Route> waiting = hasPlace ? List.of() : routesOfWaitingWorkers();
-            long idle =
-                    hasPlace ? 0 : placed.stream().filter(Running::waitsForOthers).count();
+            long idle = hasPlace
+                    ? 0
+                    : placed.stream().filter(Running::waitsForOthers).count();
             long free = workers - placed.size() + waiting.size() + idle;
             if (!hasPlace) {
                 lookAgainLater();

@@ -358,7 +358,8 @@ public class WorkerPoolTest {
     }
 
     private WorkerPool pool(Settings.Builder settings) {
-        return new WorkerPool(settings.build(), NodeMemory.ample(settings.build()), loop, core::add, cores, () -> linkIsFull);
+        return new WorkerPool(
+                settings.build(), NodeMemory.ample(settings.build()), loop, core::add, cores, () -> linkIsFull);
     }
 
     private Due now(String namespace) {

@@ -181,7 +181,10 @@ public final class BlockJoiner implements Iterator<Encoded> {
                     add(schemaId, PartitionedBlocks.labelOf(block.bytes()), () -> partsOf(List.of(block.bytes())));
                 }
             } else if (codec.undecoded(table, run) instanceof Undecoded(byte[] label, FlatBatches batches)) {
-                add(schemaId, ByteBuffer.wrap(label), () -> List.<GroupPart>of(batches).iterator());
+                add(
+                        schemaId,
+                        ByteBuffer.wrap(label),
+                        () -> List.<GroupPart>of(batches).iterator());
             } else {
                 decodingSchemaId = schemaId;
                 decoding = codec.decode(table.schemas().get(schemaId), run);

@@ -121,7 +121,8 @@ final class Partitioner {
         @Nullable Object[] values = new Object[sources.size()];
         for (int i = 0; i < values.length; i++) {
             Source source = sources.get(i);
-            FlatBatches.Extremes times = source.byPeriod && source.column >= 0 ? batches.extremesOf(source.column) : null;
+            FlatBatches.Extremes times =
+                    source.byPeriod && source.column >= 0 ? batches.extremesOf(source.column) : null;
             if (times == null || !isOnePeriod(source, times.least(), times.greatest())) {
                 return null;
             }

@@ -34,7 +34,8 @@ public final class FilePages {
     /** Takes back the pages of a file that nobody released, as when its shard was lost before the upload began. */
     private static final Cleaner FORGOTTEN = Cleaner.create();
 
-    private record Page(ByteBuffer slab, int start, boolean isPooled) {}
+    @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
+    private record Page(byte[] slab, int start, boolean isPooled) {}
 
     private final Deque<Page> free = new ArrayDeque<>();
     private long pagesLeftToMake;
@@ -52,12 +53,12 @@ public final class FilePages {
         if (free.isEmpty() && pagesLeftToMake > 0) {
             int pages = (int) Math.min(SLAB_PAGES, pagesLeftToMake);
             pagesLeftToMake -= pages;
-            ByteBuffer slab = ByteBuffer.allocate(pages * PAGE_BYTES);
+            var slab = new byte[pages * PAGE_BYTES];
             for (int page = 0; page < pages; page++) {
                 free.addLast(new Page(slab, page * PAGE_BYTES, true));
             }
         }
-        return free.isEmpty() ? new Page(ByteBuffer.allocate(PAGE_BYTES), 0, false) : free.removeFirst();
+        return free.isEmpty() ? new Page(new byte[PAGE_BYTES], 0, false) : free.removeFirst();
     }
 
     /** The pages are taken again in their order, so that a file tends to be one run of memory. */
@@ -73,7 +74,7 @@ public final class FilePages {
         for (int at = from; target.hasRemaining(); ) {
             Page page = pages.get(at / PAGE_BYTES);
             int length = Math.min(target.remaining(), PAGE_BYTES - at % PAGE_BYTES);
-            target.put(page.slab.array(), page.start + at % PAGE_BYTES, length);
+            target.put(page.slab, page.start + at % PAGE_BYTES, length);
             at += length;
         }
     }
@@ -101,7 +102,7 @@ public final class FilePages {
                 }
                 Page page = pages.getLast();
                 int some = Math.min(length - done, PAGE_BYTES - used);
-                System.arraycopy(source, offset + done, page.slab.array(), page.start + used, some);
+                System.arraycopy(source, offset + done, page.slab, page.start + used, some);
                 done += some;
                 size = Math.addExact(size, some);
             }

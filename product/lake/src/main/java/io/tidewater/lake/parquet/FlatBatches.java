@@ -132,7 +132,8 @@ public final class FlatBatches extends GroupPart {
         } else if (batch.valuesBytes() == batch.present() * width) {
             out.write(batch.bytes(), batch.valuesAt(), batch.valuesBytes());
         } else {
-            // A decimal is stored in the fewest bytes that its precision needs. A long is little-endian, and a wider one big-endian.
+            // A decimal is stored in the fewest bytes that its precision needs. A long is little-endian, and a wider
+            // one big-endian.
             int logged = batch.valuesBytes() / batch.present();
             int skipped = logged == Long.BYTES ? 0 : logged - width;
             for (int i = 0; i < batch.present(); i++) {

@@ -34,7 +34,9 @@ class FilePagesTest {
             body.copyTo(body.size() / 3, middle);
             assertThat(middle.flip()).isEqualTo(ByteBuffer.wrap(expected, body.size() / 3, body.size() / 2));
         }
-        assertThat(bodies).map(Body::size).isEqualTo(Arrays.stream(sizes).boxed().toList());
+        assertThat(bodies)
+                .map(Body::size)
+                .isEqualTo(Arrays.stream(sizes).boxed().toList());
     }
 
     @Test

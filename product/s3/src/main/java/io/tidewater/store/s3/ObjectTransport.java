@@ -98,7 +98,8 @@ final class ObjectTransport implements AutoCloseable {
             boolean secure = url.getScheme().equals("https");
             var origin = new Origin(url, sockets, secure ? tls() : null, resolver);
             prompt = pool(promptLoop.next(), origin, backlog, () -> secure ? WARM_FOR_PROMPT : 0);
-            bulk = Stream.generate(() -> pool(bulkLoops.next(), origin, backlog, () -> secure ? warmForBulk() / bulkCount : 0))
+            bulk = Stream.generate(
+                            () -> pool(bulkLoops.next(), origin, backlog, () -> secure ? warmForBulk() / bulkCount : 0))
                     .limit(bulkCount)
                     .toList();
         }

@@ -161,7 +161,8 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         if (opened != null) {
             synchronized (this) {
                 inMemory.put(cached.file(), opened);
-                oldest = inMemory.size() > OPEN_FILES ? inMemory.pollFirstEntry().getValue() : null;
+                oldest =
+                        inMemory.size() > OPEN_FILES ? inMemory.pollFirstEntry().getValue() : null;
             }
         }
         if (oldest != null) {

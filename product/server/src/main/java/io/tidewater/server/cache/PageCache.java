@@ -150,8 +150,8 @@ final class PageCache {
 
     /** Linked on first use, which is on one of the disk's threads when the first pack is cached. */
     private static final class Calls {
-        static final MethodHandle OPEN = function(
-                "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+        static final MethodHandle OPEN =
+                function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
         static final MethodHandle CLOSE = function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle MMAP = function(
                 "mmap",
@@ -165,7 +165,8 @@ final class PageCache {
 
         private static int pageBytes() {
             try {
-                return (int) function("getpagesize", FunctionDescriptor.of(JAVA_INT)).invokeExact();
+                return (int)
+                        function("getpagesize", FunctionDescriptor.of(JAVA_INT)).invokeExact();
             } catch (Throwable e) {
                 throw new IllegalStateException(e);
             }

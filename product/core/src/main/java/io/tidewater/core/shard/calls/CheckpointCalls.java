@@ -127,7 +127,13 @@ public final class CheckpointCalls {
                     Tablet tablet = lookup.existing(ref);
                     List<Long> generations = generationsOf(tablet, call);
                     return isPublished(tablet, generations)
-                            ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? views.receipt(tablet).after(demands.workSince(tablet, askedNanos)) : null)
+                            ? new Progress(
+                                    Progress.State.DONE,
+                                    0,
+                                    null,
+                                    tablet.isHome()
+                                            ? views.receipt(tablet).after(demands.workSince(tablet, askedNanos))
+                                            : null)
                             : merger.progressOf(tablet, generations.get(tablet.index()));
                 });
     }

@@ -146,8 +146,8 @@ public final class Seals {
             return context.env()
                     .loop()
                     .cancelAfter(LONGEST_HOLD, woken)
-                    .handle((_, failure) ->
-                            withTicket(failure == null && !tablet.isDropped() ? replyTo(sealed, tablet, askedNanos) : asLogged));
+                    .handle((_, failure) -> withTicket(
+                            failure == null && !tablet.isDropped() ? replyTo(sealed, tablet, askedNanos) : asLogged));
         }
 
         private boolean hasAllItCanGet(Tablet home) {
@@ -186,7 +186,9 @@ public final class Seals {
                 sealed.tableId(),
                 sealed.tablets(),
                 tablet.numbering().shown(sealed.generation()),
-                tablet.isHome() && !publisher.readers().holdsBack(tablet) ? views.receipt(tablet).after(demands.workSince(tablet, askedNanos)) : null,
+                tablet.isHome() && !publisher.readers().holdsBack(tablet)
+                        ? views.receipt(tablet).after(demands.workSince(tablet, askedNanos))
+                        : null,
                 tablet.isHome() ? context.state().origin() : null);
     }
 }

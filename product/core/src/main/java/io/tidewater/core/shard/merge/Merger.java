@@ -230,7 +230,8 @@ public final class Merger {
         Progress.State shownState() {
             return switch (stage) {
                 case Queued _, PutOff _ -> Progress.State.QUEUED;
-                case Encoding(Workers.Worker worker) -> worker.hasBegun() ? Progress.State.RUNNING : Progress.State.QUEUED;
+                case Encoding(Workers.Worker worker) ->
+                    worker.hasBegun() ? Progress.State.RUNNING : Progress.State.QUEUED;
                 case Committing _ -> Progress.State.COMMITTING;
                 case Failed _ -> Progress.State.FAILING;
             };

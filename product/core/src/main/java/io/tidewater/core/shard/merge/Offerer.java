@@ -82,8 +82,8 @@ final class Offerer {
             return context.resume(Futures.supplyAsync(
                                     () -> MergeList.encode(merges, env.level().current()), env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))
-                    .thenCompose(
-                            _ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key, work, incarnation)));
+                    .thenCompose(_ ->
+                            context.call(new Call.Offer(table.name(), table.id(), List.of(), key, work, incarnation)));
         });
     }
 }

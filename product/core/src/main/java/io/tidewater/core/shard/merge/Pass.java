@@ -32,11 +32,18 @@ final class Pass {
     private final List<Generation> generations;
     private final PassFiles output;
 
-    Pass(ShardContext context, PackReads reader, MergePublisher publisher, Demands demands, Tablet tablet, long through) {
+    Pass(
+            ShardContext context,
+            PackReads reader,
+            MergePublisher publisher,
+            Demands demands,
+            Tablet tablet,
+            long through) {
         this.context = context;
         this.publisher = publisher;
         this.demands = demands;
-        this.askedNanos = demands.needsMerge(tablet) ? demands.deadlineOf(tablet).nanos() : Long.MAX_VALUE;
+        this.askedNanos =
+                demands.needsMerge(tablet) ? demands.deadlineOf(tablet).nanos() : Long.MAX_VALUE;
         this.tablet = tablet;
         this.generations = new ArrayList<>();
         long last =
@@ -79,7 +86,11 @@ final class Pass {
         CompletableFuture<Void> stored = output.stored();
         long encodedNanos = context.env().loop().nanoTime();
         return publisher
-                .commitMerge(tablet, new LogRecord.Merged(tablet.ref(), merge, upload), stored.thenRun(() -> noteWork(files, worker.begunNanos(), encodedNanos)), worker.due())
+                .commitMerge(
+                        tablet,
+                        new LogRecord.Merged(tablet.ref(), merge, upload),
+                        stored.thenRun(() -> noteWork(files, worker.begunNanos(), encodedNanos)),
+                        worker.due())
                 .thenRun(() -> {
                     context.counters().increment(Counters.Count.PASSES);
                     context.counters().add(Counters.Count.PASSES_COPIED, output.hasCopied() ? 1 : 0);

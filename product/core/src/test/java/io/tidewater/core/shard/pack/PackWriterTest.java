@@ -50,8 +50,8 @@ class PackWriterTest {
     @AutoClose
     private final ThreadScheduler loop = new ThreadScheduler("test", Throwable::printStackTrace);
 
-    private final WorkerPool pool =
-            new WorkerPool(Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run, 1, () -> false);
+    private final WorkerPool pool = new WorkerPool(
+            Settings.defaults(), NodeMemory.ample(Settings.defaults()), loop, Runnable::run, 1, () -> false);
     private final List<String> encoded = new ArrayList<>();
 
     @Test
