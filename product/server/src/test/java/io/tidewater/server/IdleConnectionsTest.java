@@ -147,7 +147,7 @@ class IdleConnectionsTest {
 
     @Test
     void onlyANodesTokenMakesAConnectionAPeers() throws IOException {
-        Gate gate = request -> request.headers().contains("Authorization") ? Grant.EVERYTHING : Grant.NOTHING;
+        Gate gate = request -> request.header("Authorization") != null ? Grant.EVERYTHING : Grant.NOTHING;
         try (var guarded = new BarePort(1, new Connections(2), gate)) {
             Socket peer = claimToBeANode(guarded.connect(), "Authorization: Bearer node\r\n");
             Socket pretender = claimToBeANode(guarded.connect(), "");

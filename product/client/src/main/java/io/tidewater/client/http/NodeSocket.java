@@ -101,10 +101,23 @@ final class NodeSocket extends FramePipe {
         receiver.closed(Faults.ofConnection(address, cause));
     }
 
+    /**
+     * Leaves out TLS's farewell, which the node would have to read and answer. It is there to show that nothing was cut off, and
+     * frames show that themselves.
+     */
+    private static void abort(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
+        } else {
+            channel.close();
+        }
+    }
+
     @Override
     public void close() {
         if (!connecting.cancel(false)) {
-            connecting.thenAccept(Channel::close);
+            connecting.thenAccept(NodeSocket::abort);
         }
     }
 }

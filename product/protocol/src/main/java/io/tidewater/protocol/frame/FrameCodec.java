@@ -53,6 +53,12 @@ public final class FrameCodec {
     private final ObjectWriter replies;
     private final @Nullable Function<byte[], Call<?>> callReader;
 
+    /** A node greets every job of a burst in the same words. */
+    private volatile @Nullable Greeting lastGreeting;
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Greeting(Frame.Hello hello, byte[] bytes) {}
+
     private FrameCodec(ObjectMapper mapper, ObjectWriter replies, @Nullable Function<byte[], Call<?>> callReader) {
         this.mapper = mapper;
         this.replies = replies;
@@ -95,7 +101,7 @@ public final class FrameCodec {
                     .putInt(ask.bytes())
                     .array());
         } else if (frame instanceof Frame.Hello hello) {
-            whole(HELLO, 0, bytesOf(replies, hello), out);
+            whole(HELLO, 0, bytesOf(hello), out);
         } else if (frame instanceof Frame.News news) {
             whole(ROUTES, 0, encode(news.routes()), out);
         } else if (frame instanceof Frame.Cancel cancel) {
@@ -255,6 +261,15 @@ public final class FrameCodec {
                 .putInt(fields + rest)
                 .put((byte) kind)
                 .putInt(id);
+    }
+
+    private byte[] bytesOf(Frame.Hello hello) {
+        Greeting last = lastGreeting;
+        if (last == null || !last.hello.equals(hello)) {
+            last = new Greeting(hello, bytesOf(replies, hello));
+            lastGreeting = last;
+        }
+        return last.bytes;
     }
 
     private static byte[] bytesOf(ObjectWriter writer, Object value) {

@@ -1,5 +1,6 @@
 package io.tidewater.protocol.frame;
 
+import java.util.regex.Pattern;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.AppendKind;
@@ -22,6 +23,7 @@ public enum ProtocolVersion {
     public static final String HEADER = "Tidewater-Protocol";
     public static final ProtocolVersion NEWEST = V2;
 
+    private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,8}");
     private static final Reply.Failure NO_SCHEMA_HASH = Reply.Failure.of(
             ErrorCode.BAD_REQUEST,
             "a part's batch in the native encoding needs schema_hash, as describing the table gave it");
@@ -41,7 +43,7 @@ public enum ProtocolVersion {
         if (header == null) {
             return V1;
         }
-        if (!header.matches("[1-9][0-9]{0,8}")) {
+        if (!NUMBER.matcher(header).matches()) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, HEADER + " must be a version's number, such as " + NEWEST.number());
         }

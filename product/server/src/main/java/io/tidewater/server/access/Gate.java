@@ -17,17 +17,17 @@ import java.util.function.Supplier;
 /** Decides who sent a request. */
 public interface Gate {
     /** Fails as {@link ErrorCode#UNAUTHENTICATED} or {@link ErrorCode#FORBIDDEN} for a sender who may do nothing. */
-    Grant admit(HttpServerRequest request);
+    Grant admit(RequestHead request);
 
     /** The same, but turns away a request that is meant for another process at this address. */
     default Gate onlyForRun(String run, Supplier<List<String>> liveRuns) {
         return request -> {
-            String meant = request.getHeader(HttpTransport.RUN_HEADER);
+            String meant = request.header(HttpTransport.RUN_HEADER);
             if (meant != null && !meant.equals(run)) {
                 throw new TidewaterException(
                         ErrorCode.UNAVAILABLE, "another process than the one that was meant is now at this address");
             }
-            String known = request.getHeader(HttpTransport.RUNS_HEADER);
+            String known = request.header(HttpTransport.RUNS_HEADER);
             if (known != null && Collections.disjoint(List.of(known.split(",", -1)), liveRuns.get())) {
                 throw new TidewaterException(
                         ErrorCode.UNAVAILABLE, "this node knows none of the processes that its client knows");
@@ -40,7 +40,7 @@ public interface Gate {
     static Gate of(Supplier<Tokens> tokens) {
         String scheme = "Bearer ";
         return request -> {
-            String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+            String header = request.header(HttpHeaders.AUTHORIZATION);
             if (header == null || !header.regionMatches(true, 0, scheme, 0, scheme.length())) {
                 throw new TidewaterException(
                         ErrorCode.UNAUTHENTICATED, "this node needs a token: send Authorization: Bearer TOKEN");
@@ -60,15 +60,16 @@ public interface Gate {
         String ownHost = URI.create(advertised).getHost();
         var fetchSite = AsciiString.cached("sec-fetch-site");
         return request -> {
-            HostAndPort target = request.authority();
+            String host = request.header(HttpHeaders.HOST);
+            HostAndPort target = host == null ? null : HostAndPort.parseAuthority(host, -1);
             if (target != null && !target.host().equalsIgnoreCase(ownHost) && !namesLoopback(target.host())) {
                 throw new TidewaterException(
                         ErrorCode.FORBIDDEN,
                         "a node without tokens answers only to localhost or a loopback address in the Host header");
             }
-            String origin = request.getHeader(HttpHeaders.ORIGIN);
-            String site = request.getHeader(fetchSite);
-            if ((origin != null && !origin.equals(request.scheme() + "://" + request.getHeader(HttpHeaders.HOST)))
+            String origin = request.header(HttpHeaders.ORIGIN);
+            String site = request.header(fetchSite);
+            if ((origin != null && !origin.equals(request.scheme() + "://" + host))
                     || (site != null && !site.equals("same-origin") && !site.equals("none"))) {
                 throw new TidewaterException(
                         ErrorCode.FORBIDDEN, "a node without tokens takes no requests from other sites' pages");

@@ -1,5 +1,6 @@
 package io.tidewater.server.calls;
 
+import io.tidewater.server.access.RequestHead;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
@@ -74,8 +75,8 @@ public final class CallsApi {
     }
 
     /** Whether the sender wants calls for other nodes' shards refused, and not passed on. */
-    static boolean isDirect(Exchange exchange) {
-        return "direct".equalsIgnoreCase(exchange.header(ROUTING));
+    static boolean isDirect(RequestHead head) {
+        return "direct".equalsIgnoreCase(head.header(ROUTING));
     }
 
     private record StreamId(TableName table, String stream) {}
@@ -100,7 +101,7 @@ public final class CallsApi {
         Request(Exchange exchange) {
             this.exchange = exchange;
             this.cbor = exchange.hasContentType(CBOR);
-            this.direct = isDirect(exchange);
+            this.direct = isDirect(exchange.head());
             this.memory = ReplyMemory.shareOf(exchange.grant());
         }
 

@@ -98,6 +98,12 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        SocketFailures.log(failure);
+        close();
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         paceReading();
     }

@@ -1,5 +1,9 @@
 package io.tidewater.server.calls;
 
+import io.tidewater.server.http.Parameters;
+import io.tidewater.server.http.Upgraded;
+import io.tidewater.server.http.Upgrader;
+import io.tidewater.server.access.RequestHead;
 import io.netty.channel.EventLoop;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -50,7 +54,8 @@ public final class ConnectApi {
     }
 
     public Endpoint endpoint() {
-        return Endpoint.of("GET", FramePipe.PATH, this::connect).evenWhenBusy();
+        Upgrader upgrader = this::connect;
+        return Endpoint.of("GET", FramePipe.PATH, upgrader).evenWhenBusy();
     }
 
     /** Appends included, most of which no budget counts. */
@@ -62,21 +67,20 @@ public final class ConnectApi {
         return calls;
     }
 
-    private void connect(Exchange exchange) {
+    private Function<EventLoop, Upgraded> connect(RequestHead head, Parameters parameters, Grant grant) {
         String encoding =
-                exchange.parameters().only("encoding").text("encoding").orElse("cbor");
-        String peer = exchange.header("Tidewater-Node");
+                parameters.only("encoding").text("encoding").orElse("cbor");
+        String peer = head.header("Tidewater-Node");
         FrameCodec codec = peer != null && encoding.equals("cbor") ? PEERS_CBOR : CODECS.get(encoding);
         if (codec == null) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "encoding must be cbor or json");
         }
-        var version = ProtocolVersion.chosenFor(exchange.header(ProtocolVersion.HEADER));
-        boolean direct = CallsApi.isDirect(exchange);
-        Grant grant = exchange.grant();
-        exchange.upgrade(loop -> new ClientSocket(codec, version, peer != null, port, pipe -> {
+        var version = ProtocolVersion.chosenFor(head.header(ProtocolVersion.HEADER));
+        boolean direct = CallsApi.isDirect(head);
+        return loop -> new ClientSocket(codec, version, peer != null, port, pipe -> {
             OfLoop shared = byLoop.computeIfAbsent(loop, this::equip);
             return shared.sessions.open(pipe, services.serviceFor(grant, direct ? null : shared.relay, peer), !direct);
-        }));
+        });
     }
 
     private OfLoop equip(EventLoop loop) {

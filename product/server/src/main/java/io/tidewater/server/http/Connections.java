@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import io.netty.channel.EventLoop;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -72,6 +73,8 @@ public final class Connections {
     /** The rights of each plain connection's latest request, which may run for hours after it was admitted. */
     private final Map<Channel, Grant> requests = new ConcurrentHashMap<>();
 
+    private final Map<EventLoop, OfLoop> byLoop = new ConcurrentHashMap<>();
+
     private volatile Predicate<Grant> stands = _ -> true;
 
     private record Admitted(Grant grant, Upgraded socket, boolean isClients) {}
@@ -124,6 +127,11 @@ public final class Connections {
         }
     }
 
+    /** Tells the other end of each WebSocket that the node is going away. */
+    void closeUpgraded() {
+        admitted.forEach((channel, one) -> channel.eventLoop().execute(one.socket()::close));
+    }
+
     private void closeIfRevoked(Channel channel, Admitted one) {
         if (!stands.test(one.grant())) {
             channel.eventLoop().execute(one.socket()::close);
@@ -167,70 +175,73 @@ public final class Connections {
         port.config().setAutoRead(open.get() - limit < MOST_OVER_LIMIT);
     }
 
-    OfLoop newLoop() {
-        return new OfLoop();
+    /** The connections of the event loop that runs this one. */
+    OfLoop on(Channel channel) {
+        return byLoop.computeIfAbsent(channel.eventLoop(), _ -> new OfLoop());
+    }
+
+    static Channel channelOf(HttpConnection connection) {
+        return ((ConnectionBase) connection).channel();
     }
 
     /** One event loop's connections, confined to that loop. */
     final class OfLoop {
         /** Those that may be closed, the one that was used longest ago first. */
-        private final SequencedMap<HttpConnection, Candidate> candidates = new LinkedHashMap<>();
+        private final SequencedMap<Channel, Candidate> candidates = new LinkedHashMap<>();
 
         private final TokenBucket turns = new TokenBucket(1, betweenTurns, System::nanoTime);
 
         private record Candidate(BooleanSupplier idle, BooleanSupplier atWork, Runnable close) {}
 
-        void opened(HttpConnection connection) {
-            Channel channel = ((ConnectionBase) connection).channel();
+        void opened(Channel channel) {
             Attribute<Long> began = channel.attr(SHAKING_HANDS);
             BooleanSupplier atWork = () -> began.get() != null && System.nanoTime() - began.get() < AT_WORK.toNanos();
-            candidates.put(connection, new Candidate(() -> true, atWork, connection::close));
-            connection.closeHandler(_ -> candidates.remove(connection));
-            channel.closeFuture().addListener(_ -> requests.remove(channel));
+            candidates.put(channel, new Candidate(() -> true, atWork, channel::close));
+            channel.closeFuture().addListener(_ -> {
+                candidates.remove(channel);
+                requests.remove(channel);
+                admitted.remove(channel);
+            });
             if (open.get() > limit) {
-                shedOneFor(connection);
+                shedOneFor(channel);
             }
         }
 
         /** A peer's connection is never closed, so that a flood of clients cannot make a node look dead. */
-        void used(HttpServerRequest request, boolean byPeer) {
-            HttpConnection connection = request.connection();
-            if (candidates.remove(connection) != null && !byPeer) {
-                HttpServerResponse response = request.response();
-                candidates.put(connection, new Candidate(response::ended, () -> false, connection::close));
+        void used(Channel channel, BooleanSupplier answered, boolean byPeer) {
+            if (candidates.remove(channel) != null && !byPeer) {
+                candidates.put(channel, new Candidate(answered, () -> false, channel::close));
             }
         }
 
         /** The connection is cut if these rights are taken away before its next request. */
-        void granted(HttpConnection connection, Grant grant) {
-            Channel channel = ((ConnectionBase) connection).channel();
+        void granted(Channel channel, Grant grant) {
             if (channel.isOpen()) {
                 requests.put(channel, grant);
                 cutIfRevoked(channel, grant);
             }
         }
 
-        void upgraded(HttpConnection connection, Channel channel, Upgraded socket, Grant grant) {
-            var one = new Admitted(grant, socket, candidates.containsKey(connection));
+        void upgraded(Channel channel, Upgraded socket, Grant grant) {
+            if (!channel.isOpen()) {
+                return;
+            }
+            var one = new Admitted(grant, socket, candidates.containsKey(channel));
             admitted.put(channel, one);
             requests.remove(channel);
             closeIfRevoked(channel, one);
             candidates.replace(
-                    connection,
+                    channel,
                     new Candidate(socket::isIdle, () -> socket.quietFor().compareTo(AT_WORK) < 0, socket::close));
-            channel.closeFuture().addListener(_ -> {
-                candidates.remove(connection);
-                admitted.remove(channel);
-            });
         }
 
-        private void shedOneFor(HttpConnection newcomer) {
+        private void shedOneFor(Channel newcomer) {
             shed.increment();
             Objects.requireNonNull(candidates.remove(choose(newcomer))).close().run();
         }
 
-        private HttpConnection choose(HttpConnection newcomer) {
-            HttpConnection atWork = null;
+        private Channel choose(Channel newcomer) {
+            Channel atWork = null;
             for (int left = Math.min(MOST_LOOKED_AT, candidates.size() - 1); left > 0; left--) {
                 var first = candidates.pollFirstEntry();
                 candidates.put(first.getKey(), first.getValue());

@@ -1,5 +1,8 @@
 package io.tidewater.server.http;
 
+import io.netty.channel.EventLoop;
+import java.util.function.Function;
+import io.tidewater.server.access.RequestHead;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
@@ -40,6 +43,7 @@ public final class Dispatch {
     }
 
     private final List<Template> templates;
+    private final Map<String, Upgrader> upgraders = new HashMap<>();
     private final Gate gate;
     private final Budget budget;
     private final Supplier<PostDates.@Nullable Moment> arrivals;
@@ -59,6 +63,11 @@ public final class Dispatch {
         this.templates = endpoints.stream()
                 .map(endpoint -> new Template(endpoint, endpoint.segments()))
                 .toList();
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.handler() instanceof Upgrader upgrader) {
+                upgraders.putIfAbsent(endpoint.path(), upgrader);
+            }
+        }
         this.gate = gate;
         this.budget = budget;
     }
@@ -72,11 +81,30 @@ public final class Dispatch {
     }
 
     /** Whether the sender says that it is a node, and may say so. */
-    boolean isFromPeer(HttpServerRequest request) {
+    boolean isFromPeer(RequestHead request) {
         try {
-            return request.headers().contains(PEER) && gate.admit(request).allows(Role.NODE, Grant.EVERYWHERE);
+            return request.header(PEER) != null && gate.admit(request).allows(Role.NODE, Grant.EVERYWHERE);
         } catch (TidewaterException refused) {
             return false;
+        }
+    }
+
+    /** An upgrade that the node accepts. */
+    record Upgrade(Function<EventLoop, Upgraded> socket, Grant grant, boolean byPeer) {}
+
+    /** Gives null unless a GET of this URI is an upgrade that the node accepts. Only {@link #accept} tells the sender why not. */
+    @Nullable
+    Upgrade upgradeOf(String uri, RequestHead head) {
+        int query = uri.indexOf('?');
+        Upgrader upgrader = upgraders.get(query < 0 ? uri : uri.substring(0, query));
+        if (upgrader == null) {
+            return null;
+        }
+        try {
+            Grant grant = gate.admit(head);
+            return new Upgrade(upgrader.socketFor(head, new Parameters(Map.of(), uri), grant), grant, isFromPeer(head));
+        } catch (TidewaterException refused) {
+            return null;
         }
     }
 
@@ -101,8 +129,8 @@ public final class Dispatch {
     }
 
     private Grant admit(HttpServerRequest request, Connections.OfLoop connections) {
-        Grant grant = gate.admit(request);
-        connections.granted(request.connection(), grant);
+        Grant grant = gate.admit(RequestHead.of(request));
+        connections.granted(Connections.channelOf(request.connection()), grant);
         return grant;
     }
 

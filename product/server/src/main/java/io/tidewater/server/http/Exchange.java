@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import io.tidewater.server.access.RequestHead;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -111,6 +112,10 @@ public final class Exchange implements Requester {
         return arrival;
     }
 
+    public RequestHead head() {
+        return RequestHead.of(request);
+    }
+
     public String method() {
         return request.method().name();
     }
@@ -155,16 +160,11 @@ public final class Exchange implements Requester {
         if (!request.canUpgradeToWebSocket()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "this route is for a WebSocket's upgrade");
         }
-        HttpConnection connection = request.connection();
         request.toWebSocket().onSuccess(socket -> {
             ChannelPipeline pipeline =
                     ((WebSocketInternal) socket).channelHandlerContext().pipeline();
             Upgraded handler = newHandler.apply(pipeline.channel().eventLoop());
             handler.grantedTo(grant);
-            socket.exceptionHandler(failure -> {
-                SocketFailures.log(failure);
-                handler.close();
-            });
             // Vert.x's handlers stay behind this one, only to close the connection when the node stops. They see no
             // traffic, so their limit on idleness must go. TCP's probes find a client that has died.
             pipeline.remove(IdleStateHandler.class);
@@ -174,7 +174,7 @@ public final class Exchange implements Requester {
             } else {
                 pipeline.addAfter(tls.name(), null, handler);
             }
-            connections.upgraded(connection, pipeline.channel(), handler, grant);
+            connections.upgraded(pipeline.channel(), handler, grant);
         });
     }
 
@@ -188,7 +188,7 @@ public final class Exchange implements Requester {
         Duration time = timeToSend(answer.body().length);
         eventLoop().execute(() -> {
             long timer = context.owner()
-                    .setTimer(time.toMillis(), _ -> Connections.cut(((ConnectionBase) request.connection()).channel()));
+                    .setTimer(time.toMillis(), _ -> Connections.cut(Connections.channelOf(request.connection())));
             send(answer, null).onComplete(_ -> {
                 context.owner().cancelTimer(timer);
                 left.run();

@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import io.tidewater.server.access.RequestHead;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.handler.codec.TooLongFrameException;
@@ -63,6 +64,7 @@ public final class HttpListener implements AutoCloseable {
     private final Map<String, Answer> whileStarting = new LinkedHashMap<>();
 
     private final PortTransport transport;
+    private final Connections connections;
     private final Vertx vertx;
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
     private final List<Executor> queues = new CopyOnWriteArrayList<>();
@@ -81,7 +83,8 @@ public final class HttpListener implements AutoCloseable {
             whileStarting.put(dialect.pathPrefix(), dialect.refusal().apply(STARTING));
         }
         whileStarting.put("", Endpoint.plainRefusal(STARTING));
-        transport = new PortTransport(connections, this::equip, () -> load);
+        this.connections = connections;
+        transport = new PortTransport(connections, this::equip, server -> new FirstRequest(server, connections, () -> dispatch, IDLE_LIMIT), () -> load);
         vertx = Vertx.builder()
                 .withTransport(transport)
                 .with(new VertxOptions()
@@ -96,7 +99,7 @@ public final class HttpListener implements AutoCloseable {
                 ? SocketAddress.sharedRandomPort(1, host)
                 : SocketAddress.inetSocketAddress(address);
         Supplier<Deployable> oneLoop =
-                () -> _ -> newServer(options, connections.newLoop()).listen(shared);
+                () -> _ -> newServer(options).listen(shared);
         try {
             if (tls != null) {
                 encryption = new PortTls(
@@ -206,6 +209,7 @@ public final class HttpListener implements AutoCloseable {
     /** Stops accepting, gives requests under way a moment to be answered, and closes every connection. */
     @Override
     public void close() {
+        connections.closeUpgraded();
         servers.stream()
                 .map(server -> server.shutdown(LAST_ANSWERS.toMillis(), TimeUnit.MILLISECONDS))
                 .toList()
@@ -237,17 +241,12 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
-    private HttpServer newServer(HttpServerOptions options, Connections.OfLoop connections) {
+    private HttpServer newServer(HttpServerOptions options) {
         HttpServer server = vertx.createHttpServer(options)
-                .requestHandler(request -> {
-                    Dispatch ready = dispatch;
-                    connections.used(request, ready != null && ready.isFromPeer(request));
-                    accept(request, connections);
-                })
+                .requestHandler(this::accept)
                 .invalidRequestHandler(HttpListener::refuseUnreadable)
                 .exceptionHandler(SocketFailures::log)
                 .connectionHandler(connection -> {
-                    connections.opened(connection);
                     RequestDates.keepFor(connection, this::arrival);
                     connection.exceptionHandler(SocketFailures::log);
                 });
@@ -257,10 +256,13 @@ public final class HttpListener implements AutoCloseable {
         return server;
     }
 
-    private void accept(HttpServerRequest request, Connections.OfLoop connections) {
+    private void accept(HttpServerRequest request) {
         Dispatch ready = dispatch;
+        Channel channel = Connections.channelOf(request.connection());
+        Connections.OfLoop ofLoop = connections.on(channel);
+        ofLoop.used(channel, request.response()::ended, ready != null && ready.isFromPeer(RequestHead.of(request)));
         if (ready != null) {
-            ready.accept(request, connections);
+            ready.accept(request, ofLoop);
             return;
         }
         // A sender that tries again on this connection has not pipelined.

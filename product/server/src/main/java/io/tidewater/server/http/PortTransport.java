@@ -1,5 +1,8 @@
 package io.tidewater.server.http;
 
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandler;
+import java.util.function.UnaryOperator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -21,12 +24,17 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     private final Transport base;
     private final Connections connections;
     private final Consumer<Channel> equip;
+    private final UnaryOperator<ChannelHandler> ahead;
     private final Supplier<PacedPolling.Load> load;
 
-    /** {@code equip} sees each accepted connection before Vert.x does. */
-    PortTransport(Connections connections, Consumer<Channel> equip, Supplier<PacedPolling.Load> load) {
+    /**
+     * @param equip sees each accepted connection before any event loop does
+     * @param ahead is given what sets up Vert.x's handlers, and makes the handler that a new connection gets instead
+     */
+    PortTransport(Connections connections, Consumer<Channel> equip, UnaryOperator<ChannelHandler> ahead, Supplier<PacedPolling.Load> load) {
         this.load = load;
         this.equip = equip;
+        this.ahead = ahead;
         var preferred = io.vertx.core.transport.Transport.nativeTransport();
         this.base = (preferred != null && preferred.available() ? preferred : NIO).implementation();
         this.connections = connections;
@@ -36,6 +44,13 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
         base.configure(config, domainSocket, bootstrap);
         bootstrap.handler(connections.newDoor(equip));
+        ChannelHandler httpServer = bootstrap.config().childHandler();
+        bootstrap.childHandler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel accepted) {
+                accepted.pipeline().addLast(ahead.apply(httpServer));
+            }
+        });
     }
 
     @Override

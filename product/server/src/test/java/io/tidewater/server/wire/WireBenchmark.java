@@ -16,7 +16,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Measures what three nodes spend between their sockets and their loops. {@link Jobs} makes the load in a process of its own, and
+ * Measures what three nodes spend between their sockets and their loops. {@link WireLoad} makes the load in a process of its own, and
  * after each of its rounds this prints the CPU time and allocation of the nodes' threads, for each flush or each new job.
  *
  * <p>Arguments: a certificate for 127.0.0.1, its key, {@code flushes} or {@code connections}, the number of jobs, and that of rounds.
@@ -42,7 +42,7 @@ final class WireBenchmark {
 
         String java = ProcessHandle.current().info().command().orElseThrow();
         var command = new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path")));
-        command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-Xms512m", Jobs.class.getName()));
+        command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-Xms512m", WireLoad.class.getName()));
         command.addAll(List.of(args[0], args[2], args[3], args[4]));
         command.addAll(addresses);
         Process jobs = new ProcessBuilder(command)

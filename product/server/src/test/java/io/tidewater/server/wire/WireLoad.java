@@ -1,5 +1,6 @@
 package io.tidewater.server.wire;
 
+import java.util.stream.Stream;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
@@ -15,30 +16,28 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** The load of {@link WireBenchmark}. After each round it prints how many flushes or checkpoints it has made, and their waits. */
-final class Jobs {
+final class WireLoad {
     private static final int STREAMS = 5;
+    private static final int DIALLED_TOGETHER = 20;
     /** About 13 rows of the main workload. */
     private static final byte[] ROWS = new byte[2600];
 
     private static final Duration ROUND = Duration.ofSeconds(3);
-    /** The jobs of a burst arrive this far apart, which one core can keep up with. */
-    private static final long ARRIVAL_NANOS = 2_000_000;
 
     private final Path certificate;
     private final List<String> nodes;
     private final Queue<Long> waits = new ConcurrentLinkedQueue<>();
 
-    private Jobs(Path certificate, List<String> nodes) {
+    private WireLoad(Path certificate, List<String> nodes) {
         this.certificate = certificate;
         this.nodes = nodes;
     }
 
     public static void main(String[] args) throws InterruptedException {
-        var jobs = new Jobs(Path.of(args[0]), List.of(args).subList(4, args.length));
+        var jobs = new WireLoad(Path.of(args[0]), List.of(args).subList(4, args.length));
         int count = Integer.parseInt(args[2]);
         boolean flushing = args[1].equals("flushes");
         if (flushing) {
@@ -69,7 +68,10 @@ final class Jobs {
                     .toList();
             var transport = new HttpTransport(options);
             String node = nodes.get(job % nodes.size());
-            transport.send(node, List.of(new Call.GetRoutes(List.of(), 0))).join();
+            CompletableFuture<?> greeted = transport.send(node, List.of(new Call.GetRoutes(List.of(), 0)));
+            if (job % DIALLED_TOGETHER == 0) {
+                greeted.join();
+            }
             var delay = Duration.ofMillis(ThreadLocalRandom.current().nextInt(1000));
             transport.scheduler().schedule(delay, () -> flush(transport, node, streams));
         }
@@ -86,11 +88,11 @@ final class Jobs {
 
     private void checkpoint(int count) {
         var ended = new ArrayList<CompletableFuture<?>>();
+        List<HttpOptions> options = Stream.generate(this::newOptions).limit(count).toList();
         for (int job = 0; job < count; job++) {
-            var transport = new HttpTransport(newOptions());
+            var transport = new HttpTransport(options.get(job));
             var seal = new Call.Seal(new TableName("bench", "t" + job), null, 0, true);
             ended.add(timed(transport, nodes.get(job % nodes.size()), seal).thenRun(transport::close));
-            LockSupport.parkNanos(ARRIVAL_NANOS);
         }
         ended.forEach(CompletableFuture::join);
     }
