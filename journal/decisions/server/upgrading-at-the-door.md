@@ -34,12 +34,12 @@ Figures are µs a job, as the median of the last six rounds. The handshake's thr
 
 Against the handshake, that is a fifth to a quarter less. The three changes were not timed apart. With jobs 2 ms apart, every step wakes a cold thread, and a job cost 1,079 before and 1,040 after (least rounds: 987 and 828).
 
-What is left is flat. Five writes (the handshake's answer, `hello`, two keep-alives and the reply) and the accept and close are about half, and TLS's tickets and teardown a tenth.
+What is left is flat. Five writes (the handshake's answer, `hello`, two keep-alives and the reply) and the accept and close are about a third, finishing and freeing TLS a tenth, and CBOR a tenth.
 
 ## What was not built
 
 | idea | why not |
 | --- | --- |
 | Relay a seal on the socket thread's own connections, and not through the shared client thread | It saved about 45 µs (446 against 490, side by side). But a crowded socket thread hears the reply only at its next poll, which would add about 7 ms to a lone checkpoint |
-| A cheaper handshake | 92% of it is arithmetic in BoringSSL and AWS-LC: RSA 50%, ML-KEM 17%, X25519 10%, and hashing and key derivation. Our own share, which is the engine, its tasks and its buffers, is under 8%. The rest falls only with another certificate or a weaker key exchange |
+| A cheaper handshake | RSA is 47% of it, ML-KEM 16% and X25519 10%, all inside AWS-LC and BoringSSL. Most of the remainder is BoringSSL's hashing and set-up, and under a tenth is Netty's or ours. It falls only with another certificate or a weaker key exchange |
 | No session tickets | They cost 30 µs, and save a whole signature each time that a running job reconnects |

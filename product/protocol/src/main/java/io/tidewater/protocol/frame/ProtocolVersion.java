@@ -1,12 +1,12 @@
 package io.tidewater.protocol.frame;
 
-import java.util.regex.Pattern;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.http.HttpTransport;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.HostAndPort;
 import java.net.InetAddress;
 import java.net.URI;

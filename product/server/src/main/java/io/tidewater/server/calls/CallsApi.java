@@ -1,6 +1,5 @@
 package io.tidewater.server.calls;
 
-import io.tidewater.server.access.RequestHead;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
@@ -11,6 +10,7 @@ import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.core.memory.Budget;
+import io.tidewater.server.access.RequestHead;
 import io.tidewater.server.calls.StrictReader.Parsed;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;

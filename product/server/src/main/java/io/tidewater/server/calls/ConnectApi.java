@@ -1,9 +1,5 @@
 package io.tidewater.server.calls;
 
-import io.tidewater.server.http.Parameters;
-import io.tidewater.server.http.Upgraded;
-import io.tidewater.server.http.Upgrader;
-import io.tidewater.server.access.RequestHead;
 import io.netty.channel.EventLoop;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -16,8 +12,11 @@ import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.access.RequestHead;
 import io.tidewater.server.http.Endpoint;
-import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Parameters;
+import io.tidewater.server.http.Upgraded;
+import io.tidewater.server.http.Upgrader;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -68,8 +67,7 @@ public final class ConnectApi {
     }
 
     private Function<EventLoop, Upgraded> connect(RequestHead head, Parameters parameters, Grant grant) {
-        String encoding =
-                parameters.only("encoding").text("encoding").orElse("cbor");
+        String encoding = parameters.only("encoding").text("encoding").orElse("cbor");
         String peer = head.header("Tidewater-Node");
         FrameCodec codec = peer != null && encoding.equals("cbor") ? PEERS_CBOR : CODECS.get(encoding);
         if (codec == null) {

@@ -1,8 +1,6 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.EventLoop;
-import java.util.function.Function;
-import io.tidewater.server.access.RequestHead;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
@@ -10,6 +8,7 @@ import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.access.RequestHead;
 import io.tidewater.server.access.Role;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.tidewater.server.http;
 
-import io.tidewater.server.access.RequestHead;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -14,16 +13,15 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.PostDates;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.access.RequestHead;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.http.WebSocketInternal;
-import io.vertx.core.net.impl.ConnectionBase;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;

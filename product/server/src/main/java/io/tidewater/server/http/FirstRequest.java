@@ -93,7 +93,8 @@ final class FirstRequest extends ChannelInboundHandlerAdapter {
             return;
         }
         bytes.release();
-        context.write(Unpooled.wrappedBuffer(acceptance(request.headers().get(SEC_WEBSOCKET_KEY))), context.voidPromise());
+        context.write(
+                Unpooled.wrappedBuffer(acceptance(request.headers().get(SEC_WEBSOCKET_KEY))), context.voidPromise());
         Upgraded socket = upgrade.socket().apply(context.channel().eventLoop());
         socket.grantedTo(upgrade.grant());
         context.pipeline().replace(this, null, socket).flush();

@@ -1,6 +1,5 @@
 package io.tidewater.server.http;
 
-import io.tidewater.server.access.RequestHead;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.handler.codec.TooLongFrameException;
@@ -8,6 +7,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.PostDates;
+import io.tidewater.server.access.RequestHead;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -84,7 +84,11 @@ public final class HttpListener implements AutoCloseable {
         }
         whileStarting.put("", Endpoint.plainRefusal(STARTING));
         this.connections = connections;
-        transport = new PortTransport(connections, this::equip, server -> new FirstRequest(server, connections, () -> dispatch, IDLE_LIMIT), () -> load);
+        transport = new PortTransport(
+                connections,
+                this::equip,
+                server -> new FirstRequest(server, connections, () -> dispatch, IDLE_LIMIT),
+                () -> load);
         vertx = Vertx.builder()
                 .withTransport(transport)
                 .with(new VertxOptions()
@@ -98,8 +102,7 @@ public final class HttpListener implements AutoCloseable {
         var shared = address.getPort() == 0
                 ? SocketAddress.sharedRandomPort(1, host)
                 : SocketAddress.inetSocketAddress(address);
-        Supplier<Deployable> oneLoop =
-                () -> _ -> newServer(options).listen(shared);
+        Supplier<Deployable> oneLoop = () -> _ -> newServer(options).listen(shared);
         try {
             if (tls != null) {
                 encryption = new PortTls(

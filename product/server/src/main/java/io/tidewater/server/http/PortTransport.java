@@ -1,11 +1,10 @@
 package io.tidewater.server.http;
 
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelHandler;
-import java.util.function.UnaryOperator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -17,6 +16,7 @@ import io.vertx.core.spi.transport.Transport;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Epoll where there is one, and otherwise NIO, with hooks on accepting and on polling, which Vert.x's options lack. */
@@ -31,7 +31,11 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
      * @param equip sees each accepted connection before any event loop does
      * @param ahead is given what sets up Vert.x's handlers, and makes the handler that a new connection gets instead
      */
-    PortTransport(Connections connections, Consumer<Channel> equip, UnaryOperator<ChannelHandler> ahead, Supplier<PacedPolling.Load> load) {
+    PortTransport(
+            Connections connections,
+            Consumer<Channel> equip,
+            UnaryOperator<ChannelHandler> ahead,
+            Supplier<PacedPolling.Load> load) {
         this.load = load;
         this.equip = equip;
         this.ahead = ahead;

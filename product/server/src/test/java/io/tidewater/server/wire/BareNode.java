@@ -1,10 +1,10 @@
 package io.tidewater.server.wire;
 
-import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.connection.Relay;
@@ -144,7 +144,9 @@ final class BareNode {
             var receipt = new Receipt(seal.table(), id, "s3://lake/" + id + "/" + id + ".json", 1L, 1, List.of(1L), id);
             var reply = new CompletableFuture<Reply>();
             loop.schedule(
-                    () -> reply.complete(new Reply.Sealed(id, 1, 1, receipt)), CHECKPOINT_MILLIS, TimeUnit.MILLISECONDS);
+                    () -> reply.complete(new Reply.Sealed(id, 1, 1, receipt)),
+                    CHECKPOINT_MILLIS,
+                    TimeUnit.MILLISECONDS);
             return reply;
         }
     }

@@ -1,9 +1,9 @@
 package io.tidewater.server.wire;
 
 import com.sun.management.ThreadMXBean;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
+import io.tidewater.api.wire.Reply;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -73,7 +73,8 @@ final class WireBenchmark {
             long end = HashSpace.SIZE * (i + 1) / shards;
             routes.add(new Route("shard" + i, HashSpace.SIZE * i / shards, end, addresses.get(i % addresses.size())));
         }
-        List<String> runs = addresses.stream().map(_ -> UUID.randomUUID().toString()).toList();
+        List<String> runs =
+                addresses.stream().map(_ -> UUID.randomUUID().toString()).toList();
         return new Reply.Routes(routes, addresses, runs, UUID.randomUUID().toString());
     }
 

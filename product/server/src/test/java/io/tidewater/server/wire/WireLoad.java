@@ -1,10 +1,9 @@
 package io.tidewater.server.wire;
 
-import java.util.stream.Stream;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
-import io.tidewater.api.table.TableName;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The load of {@link WireBenchmark}. After each round it prints how many flushes or checkpoints it has made, and their waits. */
 final class WireLoad {
@@ -88,7 +88,8 @@ final class WireLoad {
 
     private void checkpoint(int count) {
         var ended = new ArrayList<CompletableFuture<?>>();
-        List<HttpOptions> options = Stream.generate(this::newOptions).limit(count).toList();
+        List<HttpOptions> options =
+                Stream.generate(this::newOptions).limit(count).toList();
         for (int job = 0; job < count; job++) {
             var transport = new HttpTransport(options.get(job));
             var seal = new Call.Seal(new TableName("bench", "t" + job), null, 0, true);
