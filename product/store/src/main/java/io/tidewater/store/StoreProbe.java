@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tests what safety rests on before a node uses a bucket. Some stores accept {@code If-None-Match} and overwrite anyway,
@@ -71,11 +72,17 @@ public final class StoreProbe {
         }
         if (!bucket.passedProbe) {
             // A node that lacked a permission would start, and then never take a shard over or never free any space.
-            checkListings(bucket);
-            bucket.get(NEVER_WRITTEN);
-            checkFence(bucket);
+            sideBySide(Stream.of(() -> checkListings(bucket), () -> bucket.get(NEVER_WRITTEN), () -> checkFence(bucket)));
             bucket.passedProbe = true;
         }
+    }
+
+    /** Waits for every step, so that each has deleted what it wrote, and then throws the failure of the earliest that failed. */
+    private static void sideBySide(Stream<Runnable> steps) {
+        List<CompletableFuture<Void>> running = steps.map(step -> CompletableFuture.runAsync(step, Thread::startVirtualThread))
+                .toList();
+        running.forEach(step -> Futures.await(step.exceptionally(_ -> null)));
+        running.forEach(Futures::await);
     }
 
     /** A replay finds the end of a log by listing after a key, so a listing that is short or out of order would hide rows. */
@@ -84,9 +91,7 @@ public final class StoreProbe {
         List<String> keys = IntStream.range(0, LISTED_KEYS)
                 .mapToObj(number -> folder + number)
                 .toList();
-        Futures.await(Futures.all(keys.stream()
-                .map(key -> CompletableFuture.runAsync(() -> bucket.put(key, new byte[0]), Thread::startVirtualThread))
-                .toList()));
+        sideBySide(keys.stream().map(key -> () -> bucket.put(key, new byte[0])));
         List<String> all;
         List<String> later;
         try {

@@ -61,31 +61,45 @@ public final class ClusterBuckets {
      * cluster is, or the second while the first is down. The others are checked against that one.
      */
     public Bucket openOrCreate(int roots) {
-        var byFirst = CompletableFuture.supplyAsync(() -> enlistFirst(roots), Thread::startVirtualThread);
+        CompletableFuture<Identity> named = Futures.supplyAsync(() -> identifyFirst(roots), Thread::startVirtualThread);
+        // Each test is a chain of round trips, so the other buckets' do not wait for the first one's.
+        CompletableFuture<Checks> besideFirst = named.thenApply(identity -> beginChecks(0, identity));
+        CompletableFuture<Void> byFirst = named.thenAcceptAsync(
+                identity -> enlist(given.getFirst(), placeOf(0), identity), Thread::startVirtualThread);
         Optional<Identity> spare =
                 given.size() > SpareRecords.BUCKET && isDown(byFirst) ? enlistSpare() : Optional.empty();
-        Identity identity = spare.orElseGet(() -> Futures.await(byFirst));
-        int leader = spare.isPresent() ? SpareRecords.BUCKET : 0;
+        Checks checks;
+        if (spare.isPresent()) {
+            checks = beginChecks(SpareRecords.BUCKET, spare.get());
+            warnOfOutage(checks.stripes().getFirst());
+        } else {
+            Futures.await(byFirst);
+            checks = Futures.await(besideFirst);
+        }
+        Futures.await(checks.ended());
+        return striped(checks.stripes(), Optional.of(spare.orElseGet(named::join)), true);
+    }
+
+    /** Every bucket, each but the leader behind a guard, and the outcome of checking those that come after the leader. */
+    private record Checks(List<Bucket> stripes, CompletableFuture<?> ended) {}
+
+    private Checks beginChecks(int leader, Identity identity) {
         var stripes = new ArrayList<Bucket>();
         for (int i = 0; i < given.size(); i++) {
             stripes.add(i == leader ? given.get(i).bucket() : follower(i, leader, identity, stripes));
         }
-        if (spare.isPresent()) {
-            warnOfOutage(stripes.getFirst());
-        }
-        Futures.await(Futures.all(stripes.stream()
-                .skip(leader + 1)
-                .map(stripe -> checkUnlessDown((GuardedBucket) stripe))
-                .toList()));
-        return striped(List.copyOf(stripes), Optional.of(identity), true);
+        return new Checks(
+                List.copyOf(stripes),
+                Futures.all(stripes.stream()
+                        .skip(leader + 1)
+                        .map(stripe -> checkUnlessDown((GuardedBucket) stripe))
+                        .toList()));
     }
 
-    private Identity enlistFirst(int roots) {
+    private Identity identifyFirst(int roots) {
         Optional<ClusterFile> cluster = findCluster();
         Optional<Identity> known = findIdentity(cluster);
-        Identity identity = cluster.isPresent() && known.isPresent() ? known.get() : identify(cluster, roots);
-        enlist(given.getFirst(), placeOf(0), identity);
-        return identity;
+        return cluster.isPresent() && known.isPresent() ? known.get() : identify(cluster, roots);
     }
 
     private static boolean isDown(CompletableFuture<?> check) {
@@ -341,7 +355,7 @@ public final class ClusterBuckets {
     /** Tests a bucket that has shown itself to be ours, and gives it whichever of its two marks it lacks. */
     private static void enlist(BlockingBucket bucket, String place, Identity identity) {
         StoreProbe.check(bucket, place);
-        identity.requireSame(identity.offerTo(bucket), bucket);
+        identity.requireSame(Identity.in(bucket).orElseGet(() -> identity.offerTo(bucket)), bucket);
     }
 
     private static void requireOurs(BlockingBucket bucket, String place, Optional<Identity> identity) {

@@ -72,9 +72,9 @@ public final class Endpoints {
         if (!areNamedBy(movedTo)) {
             requireUnmixed(records);
             requireKnownRoute(records);
-            record();
+            recordUnlessKnown(records);
         } else if (mixesIn(records).isEmpty()) {
-            record();
+            recordUnlessKnown(records);
         } else {
             recordMove();
         }
@@ -184,8 +184,10 @@ public final class Endpoints {
     }
 
     /** From now on these endpoints belong together. */
-    private void record() {
-        var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]), GRACE);
+    private void recordUnlessKnown(List<List<List<String>>> records) {
+        if (records.stream().filter(known -> known.contains(hashes)).count() < buckets.size()) {
+            var _ = ask(number -> buckets.get(number).putIfAbsent(folderIn(number) + name(), new byte[0]), GRACE);
+        }
     }
 
     /** From now on the former endpoints count as a mix. It needs every bucket, since one that missed this would vouch for them. */
