@@ -68,8 +68,13 @@ class Network:
         self.links = Links(self.dial)
         self.links.watcher = self
         self.nodes = {address: Node(address, "ours", {"a": "a1", "b": "b1"}) for address in "ab"}
+        self.down: set[str] = set()
+        self.dialled: list[str] = []
 
     async def dial(self, address: str, accepted: object) -> Node:
+        self.dialled.append(address)
+        if address in self.down:
+            raise TidewaterError(ErrorCode.UNAVAILABLE, "refused") from ConnectionRefusedError()
         if not self.nodes[address].knows_token:
             raise TidewaterError(ErrorCode.UNAUTHENTICATED, "this node does not know the token")
         self.nodes[address].greet()
@@ -151,6 +156,31 @@ async def test_a_client_follows_a_restart_of_every_node(network: Network) -> Non
     restarted = [await network.replace(Node(address, "ours", {"a": "a2", "b": "b2"})) for address in "ab"]
     await asyncio.wait_for(asyncio.gather(*(network.links.send(address, DROP) for address in "ab")), 1)
     assert all("drop_table" in node.calls for node in restarted)
+
+
+async def refused_once_by_b(network: Network) -> None:
+    network.down.add("b")
+    with pytest.raises(TidewaterError, match="refused"):
+        await network.links.send("b", DROP)
+    network.down.clear()
+    network.dialled.clear()
+
+
+@after_meeting_a
+async def test_nobody_is_asked_about_nodes_that_all_refused_and_now_have_new_runs(network: Network) -> None:
+    await refused_once_by_b(network)
+    for address in "ab":
+        await network.replace(Node(address, "ours", {"a": "a2", "b": "b2"}))
+    await network.links.send("a", DROP)
+    assert network.dialled == ["a"]
+
+
+@after_meeting_a
+async def test_a_member_that_once_refused_still_keeps_out_a_copy_that_does_not_list_it(network: Network) -> None:
+    await refused_once_by_b(network)
+    await network.replace(Node("a", "ours", {"a": "x1"}))
+    with pytest.raises(TidewaterError, match="a copy of the store"):
+        await network.links.send("a", DROP)
 
 
 @after_meeting_a

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from .._errors import ErrorCode, TidewaterError
 from ._protocol import Message
 
-# Every client asks this many after the whole cluster has restarted, and each costs a handshake.
+# Each question may cost a handshake.
 _REFEREES = 3
 _PATIENCE_SECONDS = 2
 
@@ -26,6 +26,8 @@ class Lineage:
         self._is_admitted = is_admitted
         self._cluster: str | None = None
         self.members: list[str] = []
+        # The members at which nothing listened when they were last dialled. The runs that were known there have ended.
+        self._ended: set[str] = set()
         self._doubted: list[str] = []
         self._questions: dict[asyncio.Future[Message], str] = {}
 
@@ -34,6 +36,15 @@ class Lineage:
         self._cluster = self._cluster or routes["cluster"]
         self.members = routes["nodes"]
         self.runs.update(_runs_in(routes))
+        self._ended.clear()
+
+    def dial_failed(self, address: str, failure: BaseException) -> None:
+        """Notes the address if the failure shows that nothing listens there."""
+        cause: BaseException | None = failure
+        while cause is not None and not isinstance(cause, ConnectionRefusedError):
+            cause = cause.__cause__
+        if cause is not None and address in self.members:
+            self._ended.add(address)
 
     def headers_for(self, address: str) -> dict[str, str]:
         """A plain request gets no hello, so it names the process that it is meant for, and any other refuses it.
@@ -58,7 +69,11 @@ class Lineage:
             raise TidewaterError(ErrorCode.UNAVAILABLE, why)
         while self.runs and set(routes["runs"]).isdisjoint(self.runs.values()):
             known = dict(self.runs)
-            is_member = await self._inquire(address, node, _runs_in(routes).get(node))
+            is_member = (
+                None
+                if self._have_all_restarted(node, routes)
+                else await self._inquire(address, node, _runs_in(routes).get(node))
+            )
             if is_member:
                 break
             if is_member is not None:
@@ -68,6 +83,14 @@ class Lineage:
             if known == self.runs:
                 self.runs.clear()
         self.learned(routes)
+
+    def _have_all_restarted(self, node: str, routes: Message) -> bool:
+        """Whether every other member has refused a connection, and the greeting names a new run at its address.
+
+        Each referee would then be in the same doubt as the greeter, so asking would only cost a restarting cluster
+        thousands of handshakes.
+        """
+        return all(member in self._ended and member in routes["nodes"] for member in self.members if member != node)
 
     async def _inquire(self, address: str, node: str, run: str | None) -> bool | None:
         """Whether the first node that has an opinion counts the run as a member."""

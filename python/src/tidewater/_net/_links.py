@@ -52,6 +52,7 @@ class Links:
         await self.lineage.admit(connection.address, node, routes)
 
     def judge(self, connection: Connection, cause: TidewaterError) -> TidewaterError:
+        self.lineage.dial_failed(connection.address, cause)
         now = asyncio.get_running_loop().time()
         return self._refusals.judge(connection.address, cause, self.lineage.members, now)
 

@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("UndefinedEquals") // Futures are keys by identity.
 final class Lineage implements Admission {
-    /** Every client asks this many after the whole cluster has restarted, and each costs a handshake. */
+    /** Each question may cost a handshake. */
     private static final int REFEREES = 3;
 
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -39,6 +41,10 @@ final class Lineage implements Admission {
     private final Map<CompletableFuture<?>, String> questions = new LinkedHashMap<>();
 
     private final List<String> doubted = new ArrayList<>();
+
+    /** The members at which nothing listened when they were last dialled. The runs that were known there have ended. */
+    private final Set<String> ended = new HashSet<>();
+
     private List<String> members = List.of();
     private @Nullable String cluster;
 
@@ -62,10 +68,18 @@ final class Lineage implements Admission {
         return members;
     }
 
+    /** A dial has found that nothing listens at the address. */
+    void refusedAt(String address) {
+        if (members.contains(address)) {
+            ended.add(address);
+        }
+    }
+
     @Override
     public void learned(Reply.Routes routes) {
         cluster = cluster == null ? routes.cluster() : cluster;
         members = routes.nodes();
+        ended.clear();
         members.forEach(member -> runs.put(member, routes.runOf(member)));
     }
 
@@ -101,6 +115,9 @@ final class Lineage implements Admission {
     }
 
     private CompletableFuture<Opinion> inquire(String address, Frame.Hello hello) {
+        if (haveAllRestarted(hello)) {
+            return Futures.completed(Opinion.NONE);
+        }
         doubted.add(address);
         new LinkedHashMap<>(questions).forEach((question, referee) -> {
             if (referee.equals(address)) {
@@ -122,6 +139,16 @@ final class Lineage implements Admission {
         }));
         Futures.all(opinions).thenRunAsync(() -> verdict.complete(Opinion.NONE), links.loop);
         return verdict.whenComplete((opinion, thrown) -> doubted.remove(address));
+    }
+
+    /**
+     * Whether every other member has refused a connection, and the greeting names a new run at its address. Each referee would
+     * then be in the same doubt as the greeter, so asking would only cost a restarting cluster thousands of handshakes.
+     */
+    private boolean haveAllRestarted(Frame.Hello hello) {
+        return members.stream()
+                .filter(member -> !member.equals(hello.node()))
+                .allMatch(member -> ended.contains(member) && hello.routes().runOf(member) != null);
     }
 
     private CompletableFuture<Opinion> opinionOf(String referee, @Nullable String run) {

@@ -137,6 +137,9 @@ public final class Links implements Lanes, AutoCloseable {
 
     /** What the calls of a connection that was never admitted are told. */
     TidewaterException judge(String address, TidewaterException cause) {
+        if (cause instanceof ConnectionRefused) {
+            lineage.refusedAt(address);
+        }
         return refusals.judge(address, cause, lineage.members(), loop.nanoTime());
     }
 

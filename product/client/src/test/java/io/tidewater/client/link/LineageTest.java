@@ -122,6 +122,45 @@ class LineageTest implements Pipe {
     }
 
     @Test
+    void nobodyIsAskedAboutAClusterWhoseNodesAllRefusedAndNowHaveNewRuns() {
+        callThenDie(TWO_NODES);
+        refuseAt("b");
+
+        callThenDie(new Reply.Routes(List.of(), List.of("a", "b"), List.of("a2", "b2"), "ours"));
+
+        assertThat(connections).hasSize(3);
+        assertThat(links.runAt("b")).isEqualTo("b2");
+    }
+
+    @Test
+    void aMemberThatHasNotRefusedIsAskedThoughTheGreetingNamesANewRunThere() {
+        callThenDie(TWO_NODES);
+
+        callThenDie(new Reply.Routes(List.of(), List.of("a", "b"), List.of("a2", "b2"), "ours"));
+
+        assertThat(connections).hasSize(3);
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void aMemberThatRefusedIsAskedAboutAGreeterThatDoesNotListIt() {
+        callThenDie(TWO_NODES);
+        refuseAt("b");
+
+        callThenDie(routes("ours", "a2"));
+
+        assertThat(connections).hasSize(4);
+        assertThat(sent).isEmpty();
+    }
+
+    private void refuseAt(String address) {
+        var call = links.send(address, List.of(new Call.GetStatus()));
+        clock.runFor(Duration.ofMillis(1));
+        connections.get(connections.size() - 1).closed(new Transport.ConnectionRefused(address));
+        assertThat(call).isCompletedExceptionally();
+    }
+
+    @Test
     void aNodeThatNamesNoRunsIsSentNothingAndTheCallSaysWhy() {
         var call = callThenDie(new Reply.Routes(List.of(), List.of("a"), null, null));
 
