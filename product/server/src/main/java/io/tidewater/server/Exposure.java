@@ -41,13 +41,12 @@ final class Exposure {
                 .map(file -> Tokens.parse(file, textAtStart(file)))
                 .orElse(null);
         settings.find(Options.TLS_CA).ifPresent(this::textAtStart);
-        trusting =
-                HttpOptions.defaults().withCaFile(settings.find(Options.TLS_CA).orElse(null));
         tls = settings.find(Options.TLS_CERT)
                         .or(() -> settings.find(Options.TLS_KEY))
                         .isEmpty()
                 ? null
                 : pair(textAtStart(settings.get(Options.TLS_CERT)), textAtStart(settings.get(Options.TLS_KEY)));
+        trusting = trusting(settings.find(Options.TLS_CA).orElse(null), tls != null);
         if (socket.isUnresolved()) {
             throw invalid("cannot listen on " + listen.host() + ": the name has no address");
         }
@@ -125,7 +124,7 @@ final class Exposure {
         settings.find(Options.TLS_CA)
                 .ifPresent(file -> follow(watch, List.of(file), _ -> {
                     // Fails if the file holds no certificates.
-                    trusting = HttpOptions.defaults().withCaFile(file);
+                    trusting = trusting(file, tls != null);
                     renewTowardsPeers();
                 }));
         if (tls != null) {
@@ -135,6 +134,13 @@ final class Exposure {
                     texts -> listener.present(pair(texts.getFirst(), texts.getLast()), address));
         }
         return watch;
+    }
+
+    /** A cluster without TLS is spared loading it. */
+    private static HttpOptions trusting(@Nullable Path authorities, boolean tls) {
+        return tls
+                ? HttpOptions.defaults().asPeerTrusting(authorities)
+                : HttpOptions.defaults().withCaFile(authorities);
     }
 
     private void follow(FileWatch watch, List<Path> files, Consumer<List<String>> apply) {

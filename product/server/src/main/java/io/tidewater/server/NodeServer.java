@@ -306,17 +306,19 @@ public final class NodeServer implements AutoCloseable {
                 .endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
+        var dispatch = new Dispatch(
+                endpoints,
+                exposure.gate(address)
+                        .onlyForRun(node.run(), () -> node.routes().current().runs()),
+                budget,
+                posts.dates()::arrival);
+        listener.servePeers(dispatch);
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
         phases.ended("replaying");
         listener.queues().forEach(node::watchForLag);
         node.watchProcessors(KernelTimes::read);
-        listener.serve(new Dispatch(
-                endpoints,
-                exposure.gate(address)
-                        .onlyForRun(node.run(), () -> node.routes().current().runs()),
-                budget,
-                posts.dates()::arrival));
+        listener.serve(dispatch);
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);

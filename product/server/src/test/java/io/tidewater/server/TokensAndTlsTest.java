@@ -34,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -111,7 +112,7 @@ class TokensAndTlsTest {
     }
 
     @Test
-    void aNodeThatIsStartingKeepsTlsClientsWaitingUntilItServes() throws Exception {
+    void aNodeThatIsStartingAnswersItsPeersAndKeepsTlsClientsWaitingUntilItServes() throws Exception {
         var tls = new PemKeyCertOptions()
                 .setCertPath(pem("CERTIFICATE", keys.getCertificate("node").getEncoded()))
                 .setKeyPath(pem(
@@ -124,7 +125,17 @@ class TokensAndTlsTest {
             socket.setSoTimeout(200);
             assertThatThrownBy(socket::startHandshake).isInstanceOf(SocketTimeoutException.class);
 
-            listener.serve(new Dispatch(List.of(), Gate.forLoopback("https://127.0.0.1"), new Budget(1 << 20, 10)));
+            var dispatch = new Dispatch(List.of(), Gate.forLoopback("https://127.0.0.1"), new Budget(1 << 20, 10));
+            listener.servePeers(dispatch);
+            try (var peer = new HttpTransport(HttpOptions.defaults().asPeerTrusting(Path.of(tls.getCertPath())))) {
+                assertThat(peer.send("https://127.0.0.1:" + listener.port(), List.of(new Call.GetStatus())))
+                        .failsWithin(Duration.ofMinutes(1))
+                        .withThrowableThat()
+                        .withMessageContaining("there is no GET");
+            }
+            assertThatThrownBy(socket::startHandshake).isInstanceOf(SocketTimeoutException.class);
+
+            listener.serve(dispatch);
             socket.setSoTimeout(60_000);
             socket.startHandshake();
             assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");

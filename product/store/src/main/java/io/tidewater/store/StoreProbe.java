@@ -72,14 +72,16 @@ public final class StoreProbe {
         }
         if (!bucket.passedProbe) {
             // A node that lacked a permission would start, and then never take a shard over or never free any space.
-            sideBySide(Stream.of(() -> checkListings(bucket), () -> bucket.get(NEVER_WRITTEN), () -> checkFence(bucket)));
+            sideBySide(
+                    Stream.of(() -> checkListings(bucket), () -> bucket.get(NEVER_WRITTEN), () -> checkFence(bucket)));
             bucket.passedProbe = true;
         }
     }
 
     /** Waits for every step, so that each has deleted what it wrote, and then throws the failure of the earliest that failed. */
     private static void sideBySide(Stream<Runnable> steps) {
-        List<CompletableFuture<Void>> running = steps.map(step -> CompletableFuture.runAsync(step, Thread::startVirtualThread))
+        List<CompletableFuture<Void>> running = steps.map(
+                        step -> CompletableFuture.runAsync(step, Thread::startVirtualThread))
                 .toList();
         running.forEach(step -> Futures.await(step.exceptionally(_ -> null)));
         running.forEach(Futures::await);

@@ -31,6 +31,11 @@ public record HttpOptions(
         return new HttpOptions(token, file, file == null ? null : new Tls(file), headers);
     }
 
+    /** The same for a node, whose handshakes say that they come from a peer. Without a file it trusts the JDK's authorities. */
+    public HttpOptions asPeerTrusting(@Nullable Path file) {
+        return new HttpOptions(token, file, new Tls(file, true), headers);
+    }
+
     public HttpOptions withHeader(String name, String value) {
         var all = new TreeMap<>(headers);
         all.put(name, value);

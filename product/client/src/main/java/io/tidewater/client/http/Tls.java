@@ -2,6 +2,8 @@ package io.tidewater.client.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -29,13 +31,28 @@ import org.jspecify.annotations.Nullable;
  * apart so that plain HTTP never loads it.
  */
 public final class Tls {
+    /** The application protocol that a node offers first when it dials a peer. The peer then answers it ahead of clients. */
+    public static final String PEER_PROTOCOL = "tidewater-peer";
+
     private final SslContext context;
 
     Tls(@Nullable Path caFile) {
+        this(caFile, false);
+    }
+
+    Tls(@Nullable Path caFile, boolean asPeer) {
         try {
             var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
             if (caFile != null) {
                 builder.trustManager(caFile.toFile());
+            }
+            if (asPeer) {
+                builder.applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        PEER_PROTOCOL,
+                        ApplicationProtocolNames.HTTP_1_1));
             }
             context = builder.build();
         } catch (SSLException | IllegalArgumentException unusable) {

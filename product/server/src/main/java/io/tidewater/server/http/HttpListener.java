@@ -183,6 +183,14 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
+    /** Serves other nodes ahead of {@link #serve}. Without TLS they cannot be told from clients in time, and this does nothing. */
+    public void servePeers(Dispatch ready) {
+        if (encryption != null) {
+            dispatch = ready;
+            encryption.openToPeers();
+        }
+    }
+
     public void serve(Dispatch ready) {
         dispatch = ready;
         if (encryption != null) {

@@ -1,5 +1,7 @@
 package io.tidewater.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +22,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.client.http.Tls;
 import io.tidewater.server.threads.Priority;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -94,6 +97,12 @@ final class PortTls implements AutoCloseable {
     void open() {
         Futures.await(identity.current());
         queue.open();
+    }
+
+    /** Begins to answer other nodes, while clients go on waiting. */
+    void openToPeers() {
+        Futures.await(identity.current());
+        queue.openToPeers();
     }
 
     /** Runs a task once the handshakes that are waiting now have had their turns. */
@@ -274,9 +283,11 @@ final class PortTls implements AutoCloseable {
         }
 
         private void handOver(ChannelHandlerContext context, byte[] hello) {
+            // The first message is not encrypted. A false match would only move one connection up the queue.
+            Executor turn = new String(hello, ISO_8859_1).contains(Tls.PEER_PROTOCOL) ? queue::executeForPeer : queue;
             try {
                 CompletableFuture.supplyAsync(
-                                () -> context.channel().isActive() ? begin(hello, context.alloc()) : null, queue)
+                                () -> context.channel().isActive() ? begin(hello, context.alloc()) : null, turn)
                         .whenCompleteAsync((begun, _) -> carryOn(context, begun), context.executor());
             } catch (RejectedExecutionException full) {
                 context.close();

@@ -32,6 +32,21 @@ class HandshakeQueueTest {
     }
 
     @Test
+    void peersAreAnsweredWhileClientsWaitAndLaterAheadOfThem() {
+        queue.execute(() -> answered.add(3));
+        queue.executeForPeer(() -> answered.add(1));
+        queue.openToPeers();
+        queue.help();
+        assertThat(answered).containsExactly(1);
+
+        queue.open();
+        queue.executeForPeer(() -> answered.add(2));
+        turns.forEach(Runnable::run);
+
+        assertThat(answered).containsExactly(1, 2, 3);
+    }
+
+    @Test
     void atTwiceWhatItCanSignItsWorkGoesToClientsThatAreStillWaiting() {
         queue.open();
         List<Duration> waits = new ArrayList<>();
