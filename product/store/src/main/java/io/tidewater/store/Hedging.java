@@ -6,7 +6,8 @@ import java.util.Arrays;
 /** Learns how long requests of one purpose and size take, and says when one is slow enough to send again. */
 final class Hedging {
     private static final int SAMPLES = 512;
-    private static final int SAMPLES_PER_ESTIMATE = 16;
+    private static final int SAMPLES_PER_ESTIMATE = 64;
+    private static final int SAMPLES_PER_EARLY_ESTIMATE = 16;
     /** Below this, a hedge would be chasing the scheduling noise of our own machine. */
     private static final long SHORTEST_DELAY_NANOS = Duration.ofMillis(20).toNanos();
     /** When everything slows down at once, hedges cannot help: at most one request in ten earns one. */
@@ -48,7 +49,7 @@ final class Hedging {
     void observe(long nanos) {
         credit = Math.min(mostCredit, credit + CREDIT_PER_REQUEST);
         recentNanos[(int) (observed++ % SAMPLES)] = nanos;
-        if (observed % SAMPLES_PER_ESTIMATE == 0) {
+        if (observed % (observed < SAMPLES ? SAMPLES_PER_EARLY_ESTIMATE : SAMPLES_PER_ESTIMATE) == 0) {
             long[] sorted = Arrays.copyOf(recentNanos, (int) Math.min(observed, SAMPLES));
             Arrays.sort(sorted);
             long slow = sorted[(int) (quantile * (sorted.length - 1))];

@@ -49,7 +49,7 @@ final class Lane {
 
     /** Calls {@link Request#send} when the request's turn comes. Each attempt sent is later released. */
     void admit(Request<?> request) {
-        if (request.purpose().queues()) {
+        if (request.purpose().queues() && (inFlight >= window || hasQueue())) {
             waiting.add(request, request.due(), request.share());
             advance();
         } else {

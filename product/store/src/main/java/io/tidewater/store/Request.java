@@ -81,10 +81,11 @@ final class Request<T> {
         this.sizeBytes = plan.sizeBytes();
         this.call = plan.call();
         this.conclusive = plan.conclusive();
-        this.lanes = traffic.lanes(purpose, plan.key());
+        int stripe = traffic.stripeOf(key);
+        this.lanes = traffic.lanes(purpose, stripe);
         this.hedging = traffic.hedging(purpose, sizeBytes);
         this.link = traffic.link(purpose);
-        this.responsiveness = traffic.responsivenessAt(key);
+        this.responsiveness = traffic.responsivenessOf(stripe);
         responsiveness.begin(purpose.verb);
         this.due = due;
         this.result = result;
@@ -249,7 +250,8 @@ final class Request<T> {
         if (everSent && purpose.verb == Purpose.Verb.PUT) {
             responsiveness.pace.end(answered, sizeBytes);
         }
-        for (Attempt loser : List.copyOf(racing)) {
+        while (!racing.isEmpty()) {
+            Attempt loser = racing.getFirst();
             retire(loser);
             loser.lane.release();
         }

@@ -66,10 +66,8 @@ final class SilenceGate {
         waiting = unanswered > 0;
         waitingSinceNanos = scheduler.nanoTime();
         budget = BUDGET;
-        for (SequencedSet<Held<?>> line : List.of(urgent, others)) {
-            while (!line.isEmpty()) {
-                line.removeFirst().send();
-            }
+        while (!urgent.isEmpty() || !others.isEmpty()) {
+            (urgent.isEmpty() ? others : urgent).removeFirst().send();
         }
     }
 

@@ -45,9 +45,9 @@ final class Traffic {
     }
 
     /** Each bucket has its own rate limits, so one that throttles holds up no other. */
-    Lanes lanes(Purpose purpose, String key) {
+    Lanes lanes(Purpose purpose, int stripe) {
         return lanes.computeIfAbsent(
-                new Limit(stripeOf(key), purpose.writes()), _ -> new Lanes(scheduler, link(purpose)::attempts));
+                new Limit(stripe, purpose.writes()), _ -> new Lanes(scheduler, link(purpose)::attempts));
     }
 
     /** Everything below 1 MiB takes about a round trip and is one class. Above that, each doubling is its own. */
@@ -60,12 +60,8 @@ final class Traffic {
         return purpose.writes() ? outward : inward;
     }
 
-    Responsiveness responsivenessAt(String key) {
-        return responsivenessOf(stripeOf(key));
-    }
-
     /** Requests for a bucket that is not known yet fail at once, and must not count against another. */
-    private int stripeOf(String key) {
+    int stripeOf(String key) {
         return buckets.numberOf(key).orElse(-1);
     }
 

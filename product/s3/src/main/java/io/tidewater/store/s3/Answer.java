@@ -27,7 +27,7 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
     /** Throws unless the store has kept a body with this CRC-32C. A success has nothing to say beyond its headers. */
     void expectStored(String checksum) throws IOException {
         expectObject(200);
-        if (!new String(body, UTF_8).isBlank()) {
+        if (body.length > 0 && !new String(body, UTF_8).isBlank()) {
             throw failure("its answer to a write has a body");
         }
         if (!headers.get(CHECKSUM, checksum).equals(checksum)) {
@@ -83,7 +83,11 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
     }
 
     private boolean isError(int errorStatus, String code) {
-        return status == errorStatus && text(xml(), "Code").equals(code);
+        return status == errorStatus && code().equals(code);
+    }
+
+    private String code() {
+        return PlainError.codeOf(body).orElseGet(() -> text(xml(), "Code"));
     }
 
     /** The store's time, if it refused the request for being dated too far from that. */
@@ -110,10 +114,10 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
 
     /** Throws instead if the store asks for a lower rate. {@code doubt} is why a status of success is not believed. */
     private IOException failure(String doubt) {
-        XmlElement error = xml();
-        if (status == 503 || status == 429 || text(error, "Code").equals("SlowDown")) {
+        if (status == 503 || status == 429 || code().equals("SlowDown")) {
             throw new ThrottledException();
         }
+        XmlElement error = xml();
         var words = new StringBuilder("HTTP %d %s: %s".formatted(status, text(error, "Code"), text(error, "Message")));
         if (status < 300) {
             words.append(" The answer proves nothing, since %s.".formatted(doubt));

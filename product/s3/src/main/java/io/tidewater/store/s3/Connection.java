@@ -1,5 +1,8 @@
 package io.tidewater.store.s3;
 
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,7 +15,6 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
@@ -40,7 +42,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
      * @param pause called before the body's last byte, which waits for its future
      */
     record Exchange(
-            HttpRequest request,
+            RequestHead request,
             Body body,
             @Nullable Supplier<CompletableFuture<?>> pause,
             CompletableFuture<Answer> answer,
@@ -119,21 +121,35 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         channel.close();
     }
 
-    void send(Exchange next) {
-        exchange = next;
-        sentWhole = false;
-        channel.write(next.request(), channel.voidPromise());
-        write(next, 0);
+    /** What goes before this in the channel's pipeline. An answer to HEAD has no body, whatever its headers say. */
+    HttpResponseDecoder newDecoder() {
+        return new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(SLICE_BYTES)) {
+            @Override
+            protected boolean isContentAlwaysEmpty(HttpMessage message) {
+                return isHead(exchange) || super.isContentAlwaysEmpty(message);
+            }
+        };
     }
 
-    private void write(Exchange sending, int from) {
+    private static boolean isHead(@Nullable Exchange some) {
+        return some != null && some.request().method().equals(HttpMethod.HEAD);
+    }
+
+    /** The head and the first slice share a buffer, so a small request is one TLS record and one system call. */
+    void send(Exchange next, byte[] encodedHead) {
+        exchange = next;
+        sentWhole = false;
+        write(next, encodedHead, 0);
+    }
+
+    private void write(Exchange sending, byte[] before, int from) {
         movedAt(System.nanoTime());
         int last = sending.body().size() - 1;
         var pause = from < last ? sending.pause() : null;
         int length = Math.min(SLICE_BYTES, (pause == null ? last + 1 : last) - from);
         ByteBuf slice;
         try {
-            slice = copyOf(sending.body(), from, length);
+            slice = copyOf(before, sending.body(), from, length);
         } catch (IllegalStateException released) {
             // Another attempt has ended the request. The store drops a body that is cut short.
             fail(released);
@@ -141,13 +157,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (from + length == sending.body().size()) {
             sentWhole = true;
-            channel.writeAndFlush(new DefaultLastHttpContent(slice), channel.voidPromise());
+            channel.writeAndFlush(slice, channel.voidPromise());
             return;
         }
-        channel.writeAndFlush(new DefaultHttpContent(slice)).addListener(written -> {
+        channel.writeAndFlush(slice).addListener(written -> {
             Runnable rest = () -> {
                 if (carries(sending)) {
-                    write(sending, from + length);
+                    write(sending, Answer.NO_BODY, from + length);
                 }
             };
             if (!written.isSuccess()) {
@@ -161,18 +177,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     /** The socket and TLS both want native memory, so this copy only takes the place of theirs. */
-    private ByteBuf copyOf(Body body, int from, int length) {
-        if (length == 0) {
-            return Unpooled.EMPTY_BUFFER;
-        }
-        ByteBuf slice = channel.alloc().directBuffer(length, length);
+    private ByteBuf copyOf(byte[] before, Body body, int from, int length) {
+        int size = before.length + length;
+        ByteBuf slice = channel.alloc().directBuffer(size, size).writeBytes(before);
         try {
-            body.copyTo(from, slice.nioBuffer(0, length));
+            body.copyTo(from, slice.nioBuffer(before.length, length));
         } catch (RuntimeException e) {
             slice.release();
             throw e;
         }
-        return slice.writerIndex(length);
+        return slice.writerIndex(size);
     }
 
     @Override
@@ -185,8 +199,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (part instanceof HttpResponse response && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             head = response;
-            boolean bodiless = exchange.request().method().equals(HttpMethod.HEAD);
-            long length = bodiless ? 0 : HttpUtil.getContentLength(response, 0L);
+            long length = isHead(exchange) ? 0 : HttpUtil.getContentLength(response, 0L);
             if (exchange.answer().isDone() && length > MOST_UNWANTED_BYTES) {
                 fail(new CancellationException());
                 return;

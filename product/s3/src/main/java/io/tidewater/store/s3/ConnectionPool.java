@@ -62,6 +62,7 @@ final class ConnectionPool {
     /** These take the next connection that is free, or the next turn to make one. */
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
 
+    private final RequestHead touch;
     private int opening;
     private volatile long usedNanos = System.nanoTime() - WARM_NANOS;
 
@@ -72,6 +73,7 @@ final class ConnectionPool {
         this.addresses = origin.addresses();
         this.backlog = backlog;
         this.warm = warm;
+        this.touch = new RequestHead(HttpMethod.HEAD, "/", Map.of("host", origin.authority()));
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -87,7 +89,7 @@ final class ConnectionPool {
     /** Only on the loop. */
     void send(Exchange exchange) {
         expectRequests();
-        InetAddress rival = underWay.get(exchange.request().uri());
+        InetAddress rival = underWay.get(exchange.request().target());
         InetAddress avoided = rival != null && addresses.hasOtherThan(rival) ? rival : null;
         for (var each = idle.iterator(); each.hasNext(); ) {
             Connection connection = each.next();
@@ -135,10 +137,9 @@ final class ConnectionPool {
             free(connection);
             return;
         }
-        String target = exchange.request().uri();
+        String target = exchange.request().target();
         underWay.put(target, connection.address());
-        origin.address(exchange.request());
-        connection.send(exchange);
+        connection.send(exchange, origin.encode(exchange.request()));
         backlog.follow(connection.channel(), exchange.body().size(), () -> connection.carries(exchange));
         exchange.answer()
                 .whenComplete((answer, _) -> onLoop(() -> {
@@ -195,7 +196,7 @@ final class ConnectionPool {
 
     private Connection adopt(Channel channel, InetAddress address) {
         var connection = new Connection(channel, address, this::free);
-        channel.pipeline().addLast(connection);
+        channel.pipeline().addLast(connection.newDecoder(), connection);
         open.add(connection);
         channel.closeFuture().addListener(_ -> {
             open.remove(connection);
@@ -232,11 +233,9 @@ final class ConnectionPool {
 
     /** Unsigned, so the store refuses it without looking at any object. It also collects a new connection's TLS ticket. */
     private Exchange touch() {
-        var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/");
-        request.headers().set(HttpHeaderNames.HOST, origin.authority());
         var answer = new CompletableFuture<Answer>();
         loop.schedule(() -> answer.cancel(false), IDLE_NANOS, TimeUnit.NANOSECONDS);
-        return new Exchange(request, Body.EMPTY, null, answer, new Meter());
+        return new Exchange(touch, Body.EMPTY, null, answer, new Meter());
     }
 
     private void onLoop(Runnable task) {

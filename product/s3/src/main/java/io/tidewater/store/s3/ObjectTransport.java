@@ -1,5 +1,6 @@
 package io.tidewater.store.s3;
 
+import io.netty.channel.WriteBufferWaterMark;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
@@ -14,7 +15,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.resolver.dns.DnsNameResolver;
@@ -109,27 +109,27 @@ final class ObjectTransport implements AutoCloseable {
         }
 
         /** For what a log or a heartbeat waits on. */
-        Transfer<Answer> sendPromptly(Supplier<HttpRequest> request, byte[] body) {
+        Transfer<Answer> sendPromptly(Supplier<RequestHead> request, byte[] body) {
             return send(prompt, request, Body.of(body), null);
         }
 
         /** The same way, but the body's last byte waits for the future that {@code pause} gives. */
-        Transfer<Answer> sendSlowly(Supplier<HttpRequest> request, byte[] body, Supplier<CompletableFuture<?>> pause) {
+        Transfer<Answer> sendSlowly(Supplier<RequestHead> request, byte[] body, Supplier<CompletableFuture<?>> pause) {
             return send(prompt, request, Body.of(body), pause);
         }
 
         /** A log's check, which must not wait behind uploads either. Unlike a heartbeat, it shows that a burst may come. */
-        Transfer<Answer> glance(Supplier<HttpRequest> request) {
+        Transfer<Answer> glance(Supplier<RequestHead> request) {
             bulk.forEach(ConnectionPool::expectRequests);
             return sendPromptly(request, Answer.NO_BODY);
         }
 
         /** A request and its hedge have the same key, and so meet in one pool. */
-        Transfer<Answer> sendInBulk(String key, Supplier<HttpRequest> request, byte[] body) {
+        Transfer<Answer> sendInBulk(String key, Supplier<RequestHead> request, byte[] body) {
             return sendInBulk(key, request, Body.of(body));
         }
 
-        Transfer<Answer> sendInBulk(String key, Supplier<HttpRequest> request, Body body) {
+        Transfer<Answer> sendInBulk(String key, Supplier<RequestHead> request, Body body) {
             return send(bulk.get(Math.floorMod(key.hashCode(), bulk.size())), request, body, null);
         }
     }
@@ -144,7 +144,9 @@ final class ObjectTransport implements AutoCloseable {
         this.sockets = new Bootstrap()
                 .channel(socket)
                 .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS);
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                // TLS stops encrypting at this mark, so a lower one would cut each slice into several system calls.
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(Connection.SLICE_BYTES, 2 * Connection.SLICE_BYTES));
         var names = new DnsNameResolverBuilder(promptLoop.next())
                 .datagramChannelType(Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
                 .socketChannelType(socket)
@@ -194,7 +196,7 @@ final class ObjectTransport implements AutoCloseable {
     /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */
     private static Transfer<Answer> send(
             ConnectionPool pool,
-            Supplier<HttpRequest> request,
+            Supplier<RequestHead> request,
             Body body,
             @Nullable Supplier<CompletableFuture<?>> pause) {
         var meter = new Meter();

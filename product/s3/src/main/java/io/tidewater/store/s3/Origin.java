@@ -1,5 +1,7 @@
 package io.tidewater.store.s3;
 
+import static java.util.stream.Collectors.joining;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
@@ -39,6 +41,7 @@ final class Origin {
     private final @Nullable SslContext tls;
     private final @Nullable ProxyConfigProvider proxy;
     private final HttpHeaders proxyHeaders = new DefaultHttpHeaders();
+    private final String proxyLines;
     private final Addresses addresses;
 
     Origin(URI url, Bootstrap sockets, @Nullable SslContext tls, NameResolver<InetAddress> resolver) {
@@ -55,6 +58,9 @@ final class Origin {
                     HttpHeaderNames.PROXY_AUTHORIZATION,
                     "Basic " + Base64.getEncoder().encodeToString(user.getBytes(UTF_8)));
         }
+        this.proxyLines = proxyHeaders.entries().stream()
+                .map(header -> header.getKey() + ": " + header.getValue() + "\r\n")
+                .collect(joining());
     }
 
     Addresses addresses() {
@@ -65,11 +71,10 @@ final class Origin {
         return url.getAuthority();
     }
 
-    /** A proxy that is not asked for a tunnel needs the whole URL in each request. */
-    void address(HttpRequest request) {
-        if (proxy != null && tls == null) {
-            request.setUri(url + request.uri()).headers().add(proxyHeaders);
-        }
+    /** The head as it is sent. A proxy that is not asked for a tunnel needs the whole URL in each request. */
+    byte[] encode(RequestHead head) {
+        String text = proxy != null && tls == null ? head.text(url.toString(), proxyLines) : head.text("", "");
+        return text.getBytes(ISO_8859_1);
     }
 
     /** Completes on the loop, once the connection is ready for a request. */
@@ -86,10 +91,12 @@ final class Origin {
                         }
                         if (tls != null) {
                             // The name is what the certificate must show, and what finds a session to resume.
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
+                            SslHandler secure = tls.newHandler(channel.alloc(), host, port);
+                            // Each slice is encrypted into one buffer, and not into one for each record.
+                            secure.setWrapDataSize(0);
+                            channel.pipeline().addLast(secure);
                         }
-                        var decoding = new HttpDecoderConfig().setMaxChunkSize(Connection.SLICE_BYTES);
-                        channel.pipeline().addLast(new HttpClientCodec(decoding, false, false), new UntilReady(ready));
+                        channel.pipeline().addLast(new UntilReady(ready));
                     }
                 })
                 .connect(tunnels ? InetSocketAddress.createUnresolved(host, port) : peer);

@@ -9,7 +9,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.store.Body;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.StoreTime;
@@ -95,7 +94,7 @@ final class S3Bucket implements Bucket {
 
     private CompletableFuture<Answer> deleteVersion(String key, String version) {
         String query = "versionId=" + SigningKey.encode(version);
-        Supplier<HttpRequest> request = () -> signer.sign(HttpMethod.DELETE, pathOf(key), query, headers());
+        Supplier<RequestHead> request = () -> signer.sign(HttpMethod.DELETE, pathOf(key), query, headers());
         return read(host.sendPromptly(request, NO_BODY), answer -> answer).orTimeout(5, TimeUnit.SECONDS);
     }
 
@@ -120,7 +119,7 @@ final class S3Bucket implements Bucket {
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        Supplier<HttpRequest> request = () -> object(GET, key, with("range", range, headers()));
+        Supplier<RequestHead> request = () -> object(GET, key, with("range", range, headers()));
         return read(
                 length <= GLANCE_BYTES ? host.glance(request) : host.sendInBulk(range, request, NO_BODY),
                 answer -> answer.range(offset, length));
@@ -133,7 +132,7 @@ final class S3Bucket implements Bucket {
 
     private CompletableFuture<Page> list(String prefix, String parameter, String position) {
         long askedNanos = System.nanoTime();
-        Supplier<HttpRequest> request = () -> {
+        Supplier<RequestHead> request = () -> {
             var query = new TreeMap<>(Map.of("list-type", "2", "prefix", url.prefix() + prefix));
             return bucket(GET, position.isEmpty() ? query : with(parameter, position, query), headers());
         };
@@ -177,7 +176,7 @@ final class S3Bucket implements Bucket {
                         "<Quiet>true</Quiet></Delete>"))
                 .getBytes(UTF_8);
         // DeleteObjects needs a checksum, and Content-MD5 is the one that every store accepts.
-        Supplier<HttpRequest> request = () -> bucket(
+        Supplier<RequestHead> request = () -> bucket(
                 POST,
                 new TreeMap<>(Map.of("delete", "")),
                 with("content-md5", Md5Utils.md5AsBase64(body), carrying("application/xml", body.length)));
@@ -241,10 +240,10 @@ final class S3Bucket implements Bucket {
                 .filter(named -> requested.equals(scheme + "://" + named + path))
                 .findFirst()
                 .map(named -> {
-                    var added = new TreeMap<String, String>();
-                    signer.sign(HttpMethod.valueOf(method), path, "", with("host", named, new TreeMap<>(covered)))
-                            .headers()
-                            .forEach(header -> added.put(header.getKey(), header.getValue()));
+                    covered.forEach(RequestHead::requireSendable);
+                    var added = new TreeMap<>(signer.sign(
+                                    HttpMethod.valueOf(method), path, "", with("host", named, new TreeMap<>(covered)))
+                            .headers());
                     added.keySet().removeIf(name -> name.equals("host") || covered.containsKey(name));
                     return added;
                 });
@@ -254,14 +253,14 @@ final class S3Bucket implements Bucket {
         return root + SigningKey.encodePath(url.prefix() + key);
     }
 
-    private HttpRequest bucket(HttpMethod method, SortedMap<String, String> query, SortedMap<String, String> headers) {
+    private RequestHead bucket(HttpMethod method, SortedMap<String, String> query, SortedMap<String, String> headers) {
         String encoded = query.entrySet().stream()
                 .map(parameter -> parameter.getKey() + "=" + SigningKey.encode(parameter.getValue()))
                 .collect(joining("&"));
         return signer.sign(method, root.length() > 1 ? root.substring(0, root.length() - 1) : root, encoded, headers);
     }
 
-    private HttpRequest object(HttpMethod method, String key, SortedMap<String, String> headers) {
+    private RequestHead object(HttpMethod method, String key, SortedMap<String, String> headers) {
         return signer.sign(method, pathOf(key), "", headers);
     }
 
@@ -289,11 +288,11 @@ final class S3Bucket implements Bucket {
             this.body = body;
         }
 
-        HttpRequest always() {
+        RequestHead always() {
             return object(PUT, key, describingBody());
         }
 
-        HttpRequest ifAbsent() {
+        RequestHead ifAbsent() {
             return object(PUT, key, with("if-none-match", "*", describingBody()));
         }
 

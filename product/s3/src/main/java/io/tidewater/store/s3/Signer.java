@@ -1,12 +1,13 @@
 package io.tidewater.store.s3;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import static io.tidewater.store.s3.SigningKey.PAYLOAD_HEADER;
 import static io.tidewater.store.s3.SigningKey.UNSIGNED_PAYLOAD;
 
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,14 +23,17 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
  * The SDK's signer gives the same bytes for several times the CPU (journal/decisions/store/store-connections.md). Thread-safe.
  */
 final class Signer {
+    private static final String TOKEN_HEADER = "x-amz-security-token";
+
     private final String region;
     private final Supplier<AwsCredentials> credentials;
     private final InstantSource clock;
     private volatile Stamp stamp;
+    private volatile @Nullable Stamp checked;
     private volatile long storeAheadMillis;
 
     /** What all requests of one second have in common. */
-    private record Stamp(long second, String time, AwsCredentials credentials, SigningKey key) {}
+    private record Stamp(long second, String time, String keyId, @Nullable String token, SigningKey key) {}
 
     Signer(String region, Supplier<AwsCredentials> credentials, InstantSource clock) {
         this.region = region;
@@ -43,38 +47,36 @@ final class Signer {
      * @param query encoded and in order, with an equals sign after every name
      * @param headers with names in lower case, the host among them. This adds to them
      */
-    HttpRequest sign(HttpMethod method, String path, String query, SortedMap<String, String> headers) {
+    RequestHead sign(HttpMethod method, String path, String query, SortedMap<String, String> headers) {
         Stamp now = currentStamp();
+        if (!now.equals(checked)) {
+            RequestHead.requireSendable("authorization", now.keyId() + now.key().scope());
+            RequestHead.requireSendable(TOKEN_HEADER, Objects.requireNonNullElse(now.token(), ""));
+            checked = now;
+        }
         headers.put(PAYLOAD_HEADER, UNSIGNED_PAYLOAD);
         headers.put("x-amz-date", now.time());
-        if (now.credentials() instanceof AwsSessionCredentials session) {
-            headers.put("x-amz-security-token", session.sessionToken().strip());
+        if (now.token() != null) {
+            headers.put(TOKEN_HEADER, now.token());
         }
-        var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, query.isEmpty() ? path : path + "?" + query);
-        var lines = new StringBuilder(256);
-        var joined = new StringJoiner(";");
+        var canonical = new StringBuilder(512);
+        var names = new StringBuilder(128);
+        canonical.append(method.name()).append('\n').append(path).append('\n').append(query).append('\n');
         headers.forEach((name, value) -> {
-            request.headers().add(name, value);
-            lines.append(name).append(':').append(value).append('\n');
-            joined.add(name);
+            canonical.append(name).append(':').append(value).append('\n');
+            names.append(names.isEmpty() ? "" : ";").append(name);
         });
-        String names = joined.toString();
-        String canonical = String.join("\n", method.name(), path, query, lines, names, UNSIGNED_PAYLOAD);
-        String signature = now.key().signature(now.time(), canonical);
-        String keyId = now.credentials().accessKeyId().strip();
-        request.headers().add(HttpHeaderNames.AUTHORIZATION, now.key().authorization(keyId, names, signature));
-        return request;
+        canonical.append('\n').append(names).append('\n').append(UNSIGNED_PAYLOAD);
+        String signature = now.key().signature(now.time(), canonical.toString());
+        headers.put("authorization", now.key().authorization(now.keyId(), names.toString(), signature));
+        return new RequestHead(method, query.isEmpty() ? path : path + "?" + query, headers);
     }
 
     /** The query with which anyone may GET this one encoded path, whole or in ranges, for so long. */
     String queryToRead(String host, String path, Duration life) {
         Stamp now = currentStamp();
-        String credential =
-                now.credentials().accessKeyId().strip() + "/" + now.key().scope();
-        String token = now.credentials() instanceof AwsSessionCredentials session
-                ? "&X-Amz-Security-Token="
-                        + SigningKey.encode(session.sessionToken().strip())
-                : "";
+        String credential = now.keyId() + "/" + now.key().scope();
+        String token = now.token() == null ? "" : "&X-Amz-Security-Token=" + SigningKey.encode(now.token());
         String query = "X-Amz-Algorithm=" + SigningKey.ALGORITHM + "&X-Amz-Credential=" + SigningKey.encode(credential)
                 + "&X-Amz-Date=" + now.time() + "&X-Amz-Expires=" + life.toSeconds() + token
                 + "&X-Amz-SignedHeaders=host";
@@ -101,6 +103,8 @@ final class Signer {
         String time = SigningKey.TIME.format(now);
         AwsCredentials current = credentials.get();
         var key = new SigningKey(current.secretAccessKey().strip(), SigningKey.scope(time, region));
-        return new Stamp(now.getEpochSecond(), time, current, key);
+        String keyId = current.accessKeyId().strip();
+        String token = current instanceof AwsSessionCredentials session ? session.sessionToken().strip() : null;
+        return new Stamp(now.getEpochSecond(), time, keyId, token, key);
     }
 }

@@ -1,9 +1,10 @@
 package io.tidewater.store.s3;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,9 +49,18 @@ class SignerTest {
         signer.signBy(now.plusSeconds(3600).toEpochMilli());
         now = now.plusSeconds(2);
 
-        HttpRequest signed = signer.sign(HttpMethod.GET, "/", "", new TreeMap<>(Map.of("host", "store.test")));
+        RequestHead signed = signer.sign(HttpMethod.GET, "/", "", new TreeMap<>(Map.of("host", "store.test")));
 
         assertThat(signed.headers().get("x-amz-date")).isEqualTo("20310101T010001Z");
+    }
+
+    @Test
+    void credentialsCannotAddALineToARequest() {
+        now = now.plusSeconds(1);
+        credentials = AwsSessionCredentials.create("id", "secret", "token\r\nif-none-match: *");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> signer.sign(HttpMethod.GET, "/", "", new TreeMap<>(Map.of("host", "store.test"))));
     }
 
     @Test
@@ -98,17 +108,17 @@ class SignerTest {
                         .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
                 .request();
 
-        HttpRequest signed = signer.sign(
+        RequestHead signed = signer.sign(
                 HttpMethod.PUT,
                 "/lake/" + SigningKey.encodePath(text),
                 "prefix=" + SigningKey.encode(text),
                 new TreeMap<>(Map.of("host", "store.test:9000", "if-none-match", "*")));
 
-        assertThat(signed.uri())
+        assertThat(signed.target())
                 .isEqualTo(expected.encodedPath() + "?"
                         + expected.encodedQueryParameters().orElseThrow());
         assertThat(signed.headers().size()).isEqualTo(expected.numHeaders());
         expected.forEachHeader(
-                (name, values) -> assertThat(signed.headers().getAll(name)).isEqualTo(values));
+                (name, values) -> assertThat(values).containsExactly(signed.headers().get(name.toLowerCase(Locale.ROOT))));
     }
 }
