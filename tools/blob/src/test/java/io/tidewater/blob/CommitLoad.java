@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  */
 final class CommitLoad {
     private static final int BUCKETS = 8;
-    private static final int ROUNDS = 16;
+    private static final int ROUNDS = 20;
     private static final int CHECKPOINTS = 667;
     private static final List<byte[]> METADATA = List.of(new byte[4500], new byte[2000], new byte[2500]);
 
@@ -59,7 +59,7 @@ final class CommitLoad {
         byte[] logObject = Fixtures.randomBytes(30_000);
         for (int round = 0; round < ROUNDS; round++) {
             load.burst("checkpoint", CHECKPOINTS, Integer.parseInt(arguments[2]), i -> load.checkpoint(i, file));
-            load.burst("log write", 200, 200, i -> load.logWrite(i, logObject));
+            load.burst("log write", 100, 200, i -> load.logWrite(i, logObject));
         }
     }
 

@@ -236,7 +236,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         } else {
             close();
         }
-        ended.answer().complete(new Answer(response.status().code(), response.headers(), body));
+        var answer = new Answer(response.status().code(), response.headers(), body);
+        // After the other connections have been read, so that one waking of the next thread serves all their answers.
+        channel.eventLoop().execute(() -> ended.answer().complete(answer));
     }
 
     @Override

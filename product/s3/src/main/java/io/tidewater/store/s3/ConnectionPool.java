@@ -139,11 +139,13 @@ final class ConnectionPool {
         }
         String target = exchange.request().target();
         underWay.put(target, connection.address());
+        count(1);
         connection.send(exchange, origin.encode(exchange.request()));
         backlog.follow(connection.channel(), exchange.body().size(), () -> connection.carries(exchange));
         exchange.answer()
                 .whenComplete((answer, _) -> onLoop(() -> {
                     underWay.remove(target, connection.address());
+                    count(-1);
                     if (answer != null) {
                         addresses.answered(connection.address());
                     } else if (connection.carries(exchange)) {
@@ -151,6 +153,12 @@ final class ConnectionPool {
                         abandon(connection, exchange);
                     }
                 }));
+    }
+
+    private void count(int requests) {
+        if (loop instanceof BulkLoop bulk) {
+            bulk.count(requests);
+        }
     }
 
     private void abandon(Connection connection, Exchange exchange) {

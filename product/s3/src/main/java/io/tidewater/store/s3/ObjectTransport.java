@@ -1,5 +1,8 @@
 package io.tidewater.store.s3;
 
+import java.util.concurrent.Executor;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
@@ -70,15 +73,23 @@ final class ObjectTransport implements AutoCloseable {
 
     private static final int WARM_FOR_PROMPT = 24;
 
+    /** One loop encrypts and sends about a gigabyte a second. More of them would each wake for fewer requests. */
+    private static final int CORES_A_BULK_LOOP = 4;
+
     /** Long enough for a lost SYN to be sent again. */
     private static final int CONNECT_MILLIS = 2500;
 
-    private final EventLoopGroup promptLoop = loops(
+    private final EventLoopGroup promptLoop = new MultiThreadIoEventLoopGroup(
             1,
-            task -> ExecutorScheduler.newThread(
-                    () -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"));
-    private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
-    private final EventLoopGroup bulkLoops = loops(bulkCount, new DefaultThreadFactory("store-bulk", true));
+            (ThreadFactory) task -> ExecutorScheduler.newThread(
+                    () -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"), io());
+    private final int bulkCount = Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_BULK_LOOP), 1, 8);
+    private final EventLoopGroup bulkLoops = new MultiThreadIoEventLoopGroup(bulkCount, new DefaultThreadFactory("store-bulk", true), io()) {
+        @Override
+        protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {
+            return new BulkLoop(this, threads, io);
+        }
+    };
     private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
     private final Set<URI> buckets = ConcurrentHashMap.newKeySet();
     private final @Nullable Path authorities;
@@ -244,8 +255,7 @@ final class ObjectTransport implements AutoCloseable {
         return all;
     }
 
-    private static EventLoopGroup loops(int count, ThreadFactory threads) {
-        return new MultiThreadIoEventLoopGroup(
-                count, threads, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private static IoHandlerFactory io() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 }
