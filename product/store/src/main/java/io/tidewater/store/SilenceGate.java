@@ -3,7 +3,6 @@ package io.tidewater.store;
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -49,7 +49,7 @@ class BenchTest {
                   {'at_s': 3, 'kind': 'kill', 'node': 0, 'for_s': 1},
                   {'at_s': 4.5, 'kind': 'restart', 'node': 'next', 'for_s': 0},
                   {'at_s': 5.5, 'kind': 'wipe', 'node': 1, 'for_s': 0.2}]""", Workloads.EVERY_COLUMN + """
-                , 'tablets': 2, 'skew': 1, 'jobs': {'count': 3, 'flush_ms': 500, 'writers_per_table': 2, 'max_batch_rows': 10,
+                , 'tablets': 2, 'skew': 1, 'past': {'days': 3, 'commits': 1}, 'jobs': {'count': 3, 'flush_ms': 500, 'writers_per_table': 2, 'max_batch_rows': 10,
                   'preempt': [{'at_s': 1, 'every_s': 2, 'share': 0.7, 'spread_s': 1, 'down_s': [0, 1], 'replay_s': 2}]}""");
         Path json = dir.resolve("report.json");
 

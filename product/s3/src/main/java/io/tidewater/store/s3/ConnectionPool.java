@@ -2,10 +2,7 @@ package io.tidewater.store.s3;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import io.tidewater.store.Body;
 import io.tidewater.store.s3.Connection.Exchange;
 import java.net.InetAddress;

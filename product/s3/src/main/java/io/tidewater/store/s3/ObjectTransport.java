@@ -1,15 +1,14 @@
 package io.tidewater.store.s3;
 
-import java.util.concurrent.Executor;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -49,6 +48,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -82,14 +82,17 @@ final class ObjectTransport implements AutoCloseable {
     private final EventLoopGroup promptLoop = new MultiThreadIoEventLoopGroup(
             1,
             (ThreadFactory) task -> ExecutorScheduler.newThread(
-                    () -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"), io());
-    private final int bulkCount = Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_BULK_LOOP), 1, 8);
-    private final EventLoopGroup bulkLoops = new MultiThreadIoEventLoopGroup(bulkCount, new DefaultThreadFactory("store-bulk", true), io()) {
-        @Override
-        protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {
-            return new BulkLoop(this, threads, io);
-        }
-    };
+                    () -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"),
+            io());
+    private final int bulkCount =
+            Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_BULK_LOOP), 1, 8);
+    private final EventLoopGroup bulkLoops =
+            new MultiThreadIoEventLoopGroup(bulkCount, new DefaultThreadFactory("store-bulk", true), io()) {
+                @Override
+                protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {
+                    return new BulkLoop(this, threads, io);
+                }
+            };
     private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
     private final Set<URI> buckets = ConcurrentHashMap.newKeySet();
     private final @Nullable Path authorities;
@@ -157,7 +160,9 @@ final class ObjectTransport implements AutoCloseable {
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 // TLS stops encrypting at this mark, so a lower one would cut each slice into several system calls.
-                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(Connection.SLICE_BYTES, 2 * Connection.SLICE_BYTES));
+                .option(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(Connection.SLICE_BYTES, 2 * Connection.SLICE_BYTES));
         var names = new DnsNameResolverBuilder(promptLoop.next())
                 .datagramChannelType(Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
                 .socketChannelType(socket)

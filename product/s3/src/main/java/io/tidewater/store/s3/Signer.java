@@ -1,20 +1,16 @@
 package io.tidewater.store.s3;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import static io.tidewater.store.s3.SigningKey.PAYLOAD_HEADER;
 import static io.tidewater.store.s3.SigningKey.UNSIGNED_PAYLOAD;
 
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Objects;
 import java.util.SortedMap;
-import java.util.StringJoiner;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
@@ -33,7 +29,12 @@ final class Signer {
     private volatile long storeAheadMillis;
 
     /** What all requests of one second have in common. */
-    private record Stamp(long second, String time, String keyId, @Nullable String token, SigningKey key) {}
+    private record Stamp(
+            long second,
+            String time,
+            String keyId,
+            @Nullable String token,
+            SigningKey key) {}
 
     Signer(String region, Supplier<AwsCredentials> credentials, InstantSource clock) {
         this.region = region;
@@ -61,7 +62,13 @@ final class Signer {
         }
         var canonical = new StringBuilder(512);
         var names = new StringBuilder(128);
-        canonical.append(method.name()).append('\n').append(path).append('\n').append(query).append('\n');
+        canonical
+                .append(method.name())
+                .append('\n')
+                .append(path)
+                .append('\n')
+                .append(query)
+                .append('\n');
         headers.forEach((name, value) -> {
             canonical.append(name).append(':').append(value).append('\n');
             names.append(names.isEmpty() ? "" : ";").append(name);
@@ -104,7 +111,9 @@ final class Signer {
         AwsCredentials current = credentials.get();
         var key = new SigningKey(current.secretAccessKey().strip(), SigningKey.scope(time, region));
         String keyId = current.accessKeyId().strip();
-        String token = current instanceof AwsSessionCredentials session ? session.sessionToken().strip() : null;
+        String token = current instanceof AwsSessionCredentials session
+                ? session.sessionToken().strip()
+                : null;
         return new Stamp(now.getEpochSecond(), time, keyId, token, key);
     }
 }

@@ -1,14 +1,14 @@
 package io.tidewater.store.s3;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -118,7 +118,7 @@ class SignerTest {
                 .isEqualTo(expected.encodedPath() + "?"
                         + expected.encodedQueryParameters().orElseThrow());
         assertThat(signed.headers().size()).isEqualTo(expected.numHeaders());
-        expected.forEachHeader(
-                (name, values) -> assertThat(values).containsExactly(signed.headers().get(name.toLowerCase(Locale.ROOT))));
+        expected.forEachHeader((name, values) ->
+                assertThat(values).containsExactly(signed.headers().get(name.toLowerCase(Locale.ROOT))));
     }
 }

@@ -70,7 +70,12 @@ final class Judge {
         long offered = plan.streamsOf(claim.table).stream()
                 .mapToLong(stream -> ids.countIn(stream.rowId(0), stream.rowId(stream.totalRows())))
                 .sum();
-        long strangers = ids.count() - offered;
+        int pastRows = claim.table.pastRows();
+        long past = ids.countIn(-pastRows, 0);
+        // A read of recent rows leaves the whole past out.
+        long missing = past > 0 || claim.bound.equals(Moment.END) ? pastRows - past : 0;
+        findings.add(Kind.LOST, missing, about(claim, "lacks " + missing + " rows of its past"));
+        long strangers = ids.count() - offered - past;
         findings.add(Kind.DUPLICATED, ids.repeats(), about(claim, "repeats " + ids.repeats() + " rows"));
         findings.add(Kind.WRONG, strangers, about(claim, "has " + strangers + " rows that nobody wrote to it"));
         findings.add(

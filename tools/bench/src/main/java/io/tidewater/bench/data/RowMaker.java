@@ -6,10 +6,13 @@ import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Stream;
 import io.tidewater.bench.workload.ColumnSpec;
 import io.tidewater.bench.workload.Workload.Group;
+import io.tidewater.bench.workload.Workload.Past;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates one group's rows: for writing, and again for checking what is read back. Thread-safe. */
 public final class RowMaker {
@@ -18,10 +21,12 @@ public final class RowMaker {
 
     private final Plan plan;
     private final Schema schema;
+    private final @Nullable Past past;
     private final List<ColumnMaker> columns;
 
     public RowMaker(Plan plan, Group group) {
         this.plan = plan;
+        this.past = group.past();
         this.schema = ColumnSpec.schemaOf(group.columns());
         this.columns =
                 ColumnMaker.makersOf(group.columns(), plan.dice().of("column").of(group.name()));
@@ -45,12 +50,19 @@ public final class RowMaker {
         return make(rowIds, dueMicros);
     }
 
-    /** The rows with these ids. An id of no stream gets the values that it would have at time 0. */
+    /** Rows that follow each other in a table's past. */
+    public RowBatch makePast(int first, int count) {
+        return remake(
+                IntStream.range(first, first + count).mapToLong(Past::rowId).toArray());
+    }
+
+    /** The rows with these ids. An id of no stream and of no past gets the values that it would have at time 0. */
     RowBatch remake(long[] rowIds) {
         long[] dueMicros = new long[rowIds.length];
         for (int row = 0; row < rowIds.length; ) {
             int number = Stream.numberOf(rowIds[row]);
             if (number < 0 || number >= plan.streams().size()) {
+                dueMicros[row] = number == -1 && past != null ? past.dueMicros(rowIds[row]) : 0;
                 row++;
                 continue;
             }

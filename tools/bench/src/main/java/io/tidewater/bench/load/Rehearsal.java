@@ -98,6 +98,7 @@ final class Rehearsal {
                                 1,
                                 false,
                                 jobs.maxBatchRows(),
-                                List.of()));
+                                List.of()),
+                null);
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.bench.plan;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.bench.workload.Workload.Group;
+import io.tidewater.bench.workload.Workload.Past;
 
 /**
  * One table of a plan.
@@ -14,6 +15,12 @@ public record Table(int number, Group group, String name, double rowsPerSecond, 
     /** Where batch jobs commit what they make of this table. It has the same columns and number, and no streams. */
     public Table output() {
         return new Table(number, group, name + "_out", 0, firstStream, 0);
+    }
+
+    /** How many rows it has before time 0. */
+    public int pastRows() {
+        Past past = group.past();
+        return past == null ? 0 : past.days() + past.commits() + number % Past.STAGES;
     }
 
     public TableName in(String namespace) {

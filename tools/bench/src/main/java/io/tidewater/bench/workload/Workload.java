@@ -1,6 +1,7 @@
 package io.tidewater.bench.workload;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A validated workload file. Every time is in microseconds from time 0. {@code workloads/FORMAT.md} gives the meanings. */
@@ -33,7 +34,27 @@ public record Workload(
             double skew,
             List<ColumnSpec> columns,
             List<String> partitionBy,
-            @Nullable Jobs jobs) {}
+            @Nullable Jobs jobs,
+            @Nullable Past past) {}
+
+    /**
+     * What a group's tables hold before time 0: a first commit with one row for each of so many days, and then commits of one row on the
+     * last of them. The rows have the ids -1, -2 and so on.
+     *
+     * @param commits the fewest that a table has after its first
+     */
+    public record Past(int days, int commits) {
+        /** Tables have up to this many commits more, so that they are at every stage between two rounds of maintenance. */
+        public static final int STAGES = 16;
+
+        public static long rowId(int row) {
+            return -1L - row;
+        }
+
+        public long dueMicros(long rowId) {
+            return -TimeUnit.DAYS.toMicros(Math.max(1, days + 1 + rowId));
+        }
+    }
 
     public record Jobs(
             int count,

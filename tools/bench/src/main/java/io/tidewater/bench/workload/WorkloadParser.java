@@ -88,7 +88,7 @@ final class WorkloadParser {
     }
 
     private Group group(Entry entry) {
-        entry.allowing("name tables tablets share skew columns partition_by jobs");
+        entry.allowing("name tables tablets share skew columns partition_by jobs past");
         String name = entry.get("name").text();
         int tables = entry.get("tables").count(MAX_ITEMS);
         try {
@@ -111,7 +111,14 @@ final class WorkloadParser {
                 entry.find("skew").map(Entry::skew).orElse(0.0),
                 ColumnParser.tableColumns(entry.get("columns")),
                 entry.eachOf("partition_by", Entry::text),
-                share == 0 ? null : jobs(entry.get("jobs")));
+                share == 0 ? null : jobs(entry.get("jobs")),
+                entry.find("past").map(WorkloadParser::past).orElse(null));
+    }
+
+    private static Workload.Past past(Entry entry) {
+        entry.allowing("days commits");
+        return new Workload.Past(
+                entry.get("days").count(1000), entry.get("commits").count(100_000));
     }
 
     private Jobs jobs(Entry entry) {
