@@ -1,5 +1,9 @@
 package io.tidewater.lake;
 
+import io.tidewater.core.memory.Budget;
+import io.tidewater.core.memory.MemoryPool;
+import io.tidewater.core.memory.MemoryUse;
+import io.tidewater.lake.keys.PrimaryKeys;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -71,7 +75,7 @@ public final class IcebergLake implements Lake {
     private final Commit.Factory commits;
     private final History history;
     private final WholeHistory wholeHistory;
-    private final Rewriter rewriter;
+     private final PrimaryKeys primaryKeys; private final Rewriter rewriter;
     private final Sifter sifter;
     private final Committer committer;
     private final VersionCounter counter;
@@ -103,11 +107,12 @@ public final class IcebergLake implements Lake {
         this.commits = new Commit.Factory(store, versions, specs, executor, () -> level.getAsInt());
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
-        this.rewriter = new Rewriter(store, manifests, history, maintenance);
-        this.sifter = new Sifter(store, manifests, history, removals);
+        this.primaryKeys = new PrimaryKeys(store, manifests, specs, versions, decoding, cacheBytes);
+this.rewriter = new Rewriter(store, manifests, history, primaryKeys, maintenance);
+        this.sifter = new Sifter(store, manifests, history, primaryKeys, removals);
         this.counter = new VersionCounter(store, manifests, removals);
         this.committer = new Committer(
-                commits, manifests, history, new Rewriter(store, manifests, history, decoding), sifter, decoding);
+                commits, manifests, history, new Rewriter(store, manifests, history, primaryKeys, decoding), sifter, primaryKeys, decoding);
     }
 
     /** For a command. It reads each version once, so a cache would only take memory. */
@@ -121,7 +126,10 @@ public final class IcebergLake implements Lake {
         level = current;
     }
 
-    /** Has scans read files from memory for a moment after they are made. */
+    /** Has the commits of tables with a primary key count their memory in this pool. */
+public void resolveKeysIn(MemoryPool pool) { primaryKeys.leaseFrom(pool); }
+
+/** Has scans read files from memory for a moment after they are made. */
     public void holdRecentFiles(long maxBytes) {
         recent = new RecentFiles(maxBytes);
     }
@@ -144,7 +152,7 @@ public final class IcebergLake implements Lake {
 
             @Override
             public Encoded next() {
-                Encoded step = joiner.next();
+                Encoded step = joiner.next(); primaryKeys.handOver(table, step);
                 step.uploads().forEach(recent::add);
                 return step;
             }
@@ -195,10 +203,10 @@ public final class IcebergLake implements Lake {
 
     @Override
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
         return versions.fetch(base)
                 .thenComposeAsync(
-                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, sink),
+                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, surelyMillis, sink),
                         executor);
     }
 
@@ -207,10 +215,7 @@ public final class IcebergLake implements Lake {
         return versions.fetchJson(base.metadataKey())
                 .thenApplyAsync(
                         json -> {
-                            Summary.Amount total = Summary.of(Metadata.parse(base.metadataKey(), json)
-                                            .currentSnapshot())
-                                    .total();
-                            return new Totals(total.rows(), total.bytes(), total.files());
+                            Summary summary = Summary.of(Metadata.parse(base.metadataKey(), json).currentSnapshot()); return new Totals(summary.visibleRows(), summary.total().bytes(), summary.total().files());
                         },
                         executor);
     }
@@ -284,7 +289,8 @@ public final class IcebergLake implements Lake {
                     .thenAcceptAsync(
                             files -> files.forEach(file -> keys.add(store.keyOf(file.location()))), maintenance);
         }
-        return listed.thenApply(_ -> keys);
+        contents.deletes().forEach(manifest -> keys.add(store.keyOf(manifest.path())));
+return listed.thenCompose(_ -> primaryKeys.deletesOf(contents.deletes())).thenApply(deletes -> { deletes.byDataFile().values().forEach(entry -> keys.add(store.keyOf(entry.location()))); return keys; });
     }
 
     @Override
@@ -319,7 +325,10 @@ public final class IcebergLake implements Lake {
         return scan(table, base, extra, projection, filter, 0);
     }
 
-    /** The same, of the rows that commits after the sequence {@code since} added. */
+    /**
+ * The same, of the rows that commits after the sequence {@code since} added. In a table with a primary key, those are the rows that still
+ * stand, and unless {@code since} is 0 its markers are among them.
+ */
     public TableScan scan(
             TableDefinition table,
             BaseTable base,
@@ -328,22 +337,19 @@ public final class IcebergLake implements Lake {
             @Nullable Filter filter,
             long since) {
         TableSpecs known = specs.of(table);
-        return new TableScan(
+Contents contents = base.manifestListKey() == null ? null : Futures.await(versions.fetch(base));
+return new TableScan(
                 store.through(recent),
                 decoding,
                 known,
-                awaitManifests(base),
+                contents == null ? List.of() : contents.manifests(), Futures.await(primaryKeys.deletesOf(contents == null ? List.of() : contents.deletes())),
                 manifests.describe(known, extra),
                 projection,
                 filter,
                 since);
     }
 
-    private List<Manifest> awaitManifests(BaseTable base) {
-        return base.manifestListKey() == null
-                ? List.of()
-                : Futures.await(versions.fetch(base)).manifests();
-    }
+    
 
     /** Checks every object that this version reaches, and its record of generations. It blocks. */
     public Audit audit(String metadataKey) {

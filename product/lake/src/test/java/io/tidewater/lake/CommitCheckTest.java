@@ -148,7 +148,7 @@ class CommitCheckTest {
                 round.removed(),
                 round.added(),
                 round.replacedKeys(),
-                round.history(),
+                round.history(), round.moves(),
                 round.more());
     }
 

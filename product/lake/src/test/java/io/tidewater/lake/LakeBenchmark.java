@@ -161,7 +161,7 @@ final class LakeBenchmark {
         for (int rows : new int[] {2850, 40_000, 70_000}) {
             var table = new TestTable(EVENTS);
             repeat(10, () -> table.append(events(rows)));
-            Runnable round = () -> table.lake.rewrite(table.definition, table.base, "k", 0, _ -> Futures.done());
+            Runnable round = () -> table.lake.rewrite(table.definition, table.base, "k", 0, 0, _ -> Futures.done());
             double micros = bestCpuMicros(round);
             table.finish(table.startRewrite());
             System.out.printf(

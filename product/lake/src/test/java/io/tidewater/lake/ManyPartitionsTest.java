@@ -87,7 +87,7 @@ class ManyPartitionsTest {
                 round.removed(),
                 round.added(),
                 round.replacedKeys(),
-                round.history(),
+                round.history(), round.moves(),
                 round.more());
     }
 

@@ -1,5 +1,10 @@
 package io.tidewater.lake;
 
+import io.tidewater.api.table.PrimaryKey;
+import io.tidewater.core.port.BaseCopier;
+import io.tidewater.lake.copy.IcebergCopier;
+import io.tidewater.store.MissingObjectException;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.filter.Filter;
@@ -70,13 +75,14 @@ final class TestTable {
         this(Schema.parse(columns), partitionBy);
     }
 
-    TestTable(Schema schema, String... partitionBy) {
-        definition = new TableDefinition(
-                TableName.parse("web.clicks"),
-                "5f0c2a52-7d1e-4c3b-9a57-0e6f1b8d4c21",
-                4,
-                List.of(schema),
-                List.of(partitionBy));
+    TestTable(Schema schema, String... partitionBy) { this(definitionOf(schema, 4, List.of(partitionBy))); }
+
+static TestTable keyed(String columns, PrimaryKey.ByName key, List<String> partitionBy) { return new TestTable(definitionOf(Schema.parse(columns), 1, partitionBy).keyedBy(key)); }
+
+private static TableDefinition definitionOf(Schema schema, int tablets, List<String> partitionBy) {
+return new TableDefinition(TableName.parse("web.clicks"), "5f0c2a52-7d1e-4c3b-9a57-0e6f1b8d4c21", tablets, List.of(schema), partitionBy); }
+
+private TestTable(TableDefinition first) { definition = first;
         changeOwner();
         publish(Futures.await(lake.create(definition, nextPrefix(), nowMillis)));
     }
@@ -186,13 +192,11 @@ final class TestTable {
     }
 
     Rewrite startRewrite() {
-        return Futures.await(lake.rewrite(definition, base, nextPrefix(), nowMillis, this::upload));
+        return Futures.await(lake.rewrite(definition, base, nextPrefix(), nowMillis, nowMillis, this::upload));
     }
 
     void finish(Rewrite rewrite) {
-        Version version = Futures.await(begin(new TableChange.Replace(rewrite)));
-        upload(rewrite.uploads());
-        publish(version);
+        upload(rewrite.uploads()); publish(Futures.await(begin(new TableChange.Replace(rewrite))));
         rewrittenRows += Long.parseLong(summary().getOrDefault("deleted-records", "0"));
     }
 
@@ -222,10 +226,31 @@ final class TestTable {
         return sift(Removal.of(Filter.parse(where, schema())), true);
     }
 
-    Map<String, String> summary() {
-        var metadata = Metadata.parse(base.metadataKey(), store.objects.get(base.metadataKey()));
-        return Summary.of(metadata.currentSnapshot()).entries();
-    }
+    Metadata metadata() { return Metadata.parse(base.metadataKey(), store.objects.get(base.metadataKey())); }
+
+Map<String, String> summary() { return Summary.of(metadata().currentSnapshot()).entries(); }
+
+/** Moves the current version to other keys, as a restore does, and deletes all that was stored before. Returns the rows that it did without. */
+long restore() {
+var source = new HashMap<>(store.objects);
+store.objects.clear();
+String prefix = nextPrefix();
+var lostRows = new AtomicLong();
+BaseCopier.Origin origin = key -> source.containsKey(key) ? Futures.completed(source.get(key)) : Futures.failed(new MissingObjectException(key, key));
+base = Futures.await(new IcebergCopier(Runnable::run).relocate(base, origin, definition, new BaseCopier.Target() {
+@Override public String keyFor(String originalKey) { return prefix + originalKey.substring(originalKey.lastIndexOf('/') + 1); }
+
+@Override public String locationOf(String key) { return store.locationOf(key); }
+
+@Override public CompletableFuture<Void> store(String key, byte[] bytes) { return upload(List.of(new Upload(key, bytes))); }
+
+@Override public CompletableFuture<Boolean> copy(BaseCopier.File file) { return store(keyFor(file.key()), source.get(file.key())).thenApply(_ -> true); }
+
+@Override public void doWithout(long rows, Throwable failure) { lostRows.addAndGet(rows); }
+}));
+changeOwner();
+return lostRows.get();
+}
 
     void maintain() {
         while (base.wantsMaintenance()) {

@@ -238,6 +238,7 @@ public final class NodeServer implements AutoCloseable {
                         RowFormats::decode)
                 .with(writtenPositions);
         lake.followLevel(env.level()::current);
+        lake.resolveKeysIn(memory.pool(MemoryUse.KEYS));
         node = new Node(address, settings.protocol(), memory, env);
         phases.ended("wiring");
         node.start().join();

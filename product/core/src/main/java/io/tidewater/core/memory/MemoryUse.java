@@ -30,7 +30,9 @@ public enum MemoryUse {
     /** A reply is held with its encoding and a copy or two of that, so the limit is low. */
     REPLIES(1 / 4.0),
     SCANS(1 / 4.0),
-    /** The caches of metadata and of new files. They count as full from the start. */
+    /** The hash tables of commits to tables with a primary key, and the keys that they are scanning. */
+KEYS(1 / 4.0),
+/** The caches of metadata and of new files. They count as full from the start. */
     CACHES(0),
     METADATA_WORK(1 / 4.0);
 
@@ -63,7 +65,7 @@ public enum MemoryUse {
             case CACHES -> 2 * sizes.metadata();
             case SCANS -> sizes.heap() / 4;
             case PEER_CALLS -> Math.min(256 << 20, sizes.heap() / 4);
-            case BINDINGS -> sizes.heap() / 8;
+            case BINDINGS, KEYS -> sizes.heap() / 8;
             case METADATA_WORK -> sizes.heap() / 16;
             case REPLIES -> Math.min(256 << 20, sizes.heap() / 24);
         };

@@ -1,5 +1,8 @@
 package io.tidewater.core.port;
 
+import java.util.BitSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Partitioning;
@@ -27,7 +30,10 @@ public interface BaseCopier {
     /** Throws {@code CORRUPT} if these are not the bytes that were stored under this key of a base table. */
     void check(String key, byte[] bytes);
 
-    /** Whether the key is that of a version's metadata. */
+    /** The positions of the rows that stand in a data file, markers included, given the bytes of its delete file. */
+BitSet standingIn(File data, byte[] deleteFile);
+
+/** Whether the key is that of a version's metadata. */
     boolean isVersion(String key);
 
     /** Where a version's objects are read. */
@@ -51,8 +57,17 @@ public interface BaseCopier {
         void doWithout(long rows, Throwable failure);
     }
 
-    /** A data file. */
-    record File(String key, long rows, long sizeBytes) {}
+    /**
+ * A data file, or the delete file that hides so many rows of one.
+ *
+ * @param deletes a data file's delete file, which only a table with a primary key has
+ */
+record File(String key, long rows, long sizeBytes, @Nullable File deletes) {
+public File(String key, long rows, long sizeBytes) { this(key, rows, sizeBytes, null); }
+
+/** The rows of a data file that readers get. */
+public long visibleRows() { return deletes == null ? rows : rows - deletes.rows; }
+}
 
     /**
      * What a version holds.
@@ -69,5 +84,9 @@ public interface BaseCopier {
             Map<Integer, Long> generations,
             List<Schema> schemas,
             List<Partitioning> partitionings,
-            List<File> files) {}
+            List<File> files) {
+
+/** The data files and their delete files. */
+public List<File> allFiles() { return files.stream().flatMap(file -> Stream.concat(Stream.of(file), Stream.ofNullable(file.deletes()))).toList(); }
+}
 }

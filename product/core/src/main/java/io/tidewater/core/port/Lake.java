@@ -49,9 +49,13 @@ public interface Lake {
     /** Whether any stock reader may get wrong rows from this version. It is as quick. */
     boolean mayBeMisread(TableDefinition table, BaseTable base);
 
-    /** Does the slow part of one bounded round of maintenance, while appends go on. */
+    /**
+ * Does the slow part of one bounded round of maintenance, while appends go on.
+ *
+ * @param surelyMillis a time that has come by both the node's clock and the store's. Markers expire by it (rule R7)
+ */
     CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink);
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink);
 
     /** What this version's data files add up to. It reads only metadata. */
     CompletableFuture<Totals> totalsOf(BaseTable base);

@@ -1,5 +1,13 @@
 package io.tidewater.lake.copy;
 
+import io.tidewater.lake.deletes.DeleteFiles;
+import io.tidewater.lake.iceberg.DeleteEntry;
+import io.tidewater.lake.keys.KeyHistory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static io.tidewater.lake.object.LakeStore.keyIn;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -61,7 +69,9 @@ public final class IcebergCopier implements BaseCopier {
         CheckedKeys.verify(key, bytes);
     }
 
-    @Override
+    @Override public BitSet standingIn(File data, byte[] deleteFile) { return DeleteFiles.read(Objects.requireNonNull(data.deletes()).key(), data.rows(), deleteFile).standingAmong(data.rows()); }
+
+@Override
     public boolean isVersion(String key) {
         return key.endsWith(".metadata.json");
     }
@@ -70,11 +80,7 @@ public final class IcebergCopier implements BaseCopier {
     public CompletableFuture<Outline> outline(String metadataKey, Origin origin) {
         return origin.fetch(metadataKey)
                 .thenApplyAsync(json -> Metadata.parse(metadataKey, json), executor)
-                .thenCompose(metadata -> manifestsOf(metadata, origin)
-                        .thenCompose(manifests -> LakeStore.inTurns(
-                                manifests,
-                                manifest -> origin.fetch(keyIn(manifest.path()))
-                                        .thenApplyAsync(bytes -> filesIn(manifest, bytes), executor)))
+                .thenCompose(metadata -> manifestsOf(metadata, origin).thenCompose(manifests -> DeleteCopier.Listing.fetch(manifests, origin, executor).thenCompose(deletes -> LakeStore.inTurns(ofDataFiles(manifests), manifest -> origin.fetch(keyIn(manifest.path())).thenApplyAsync(bytes -> filesIn(manifest, bytes, deletes), executor))))
                         .thenApply(files -> outline(metadataKey, metadata, files)));
     }
 
@@ -104,18 +110,9 @@ public final class IcebergCopier implements BaseCopier {
     public CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target) {
         return origin.fetch(base.metadataKey())
                 .thenApplyAsync(json -> parseAs(table.id(), base.metadataKey(), json), executor)
-                .thenCompose(metadata -> {
-                    var copy = new Copy(base, metadata, origin, target);
-                    return manifestsOf(metadata, origin)
-                            .thenCompose(manifests -> LakeStore.inTurns(manifests, copy::relist))
-                            .thenComposeAsync(
-                                    relisted -> copy.finish(
-                                            table,
-                                            relisted.stream()
-                                                    .flatMap(Optional::stream)
-                                                    .toList()),
-                                    executor);
-                });
+                .thenCompose(metadata -> manifestsOf(metadata, origin).thenCompose(manifests -> DeleteCopier.Listing.fetch(manifests, origin, executor).thenCompose(deletes -> {
+var copy = new Copy(base, metadata, deletes, origin, target);
+return LakeStore.inTurns(ofDataFiles(manifests), copy::relist).thenComposeAsync(relisted -> copy.finish(table, relisted.stream().flatMap(Optional::stream).toList()), executor); })));
     }
 
     private static Metadata parseAs(String tableId, String key, byte[] json) {
@@ -130,9 +127,11 @@ public final class IcebergCopier implements BaseCopier {
                 : origin.fetch(keyIn(current.manifestList())).thenApplyAsync(ManifestLists::read, executor);
     }
 
-    private static List<File> filesIn(Manifest manifest, byte[] bytes) {
+    private static List<Manifest> ofDataFiles(List<Manifest> manifests) { return manifests.stream().filter(manifest -> !manifest.is(Manifest.Kind.DELETES)).toList(); }
+
+private static List<File> filesIn(Manifest manifest, byte[] bytes, DeleteCopier.Listing deletes) {
         return Manifests.parseLocations(manifest, bytes).withoutStatistics().stream()
-                .map(file -> new File(keyIn(file.location()), file.recordCount(), file.fileSizeInBytes()))
+                .map(file -> new File(keyIn(file.location()), file.recordCount(), file.fileSizeInBytes(), deletes.byDataKey().get(keyIn(file.location()))))
                 .toList();
     }
 
@@ -142,10 +141,10 @@ public final class IcebergCopier implements BaseCopier {
         private final Metadata metadata;
         private final Snapshot last;
         private final long snapshotId;
-        private final Origin origin;
+        private final DeleteCopier.Listing deletes; private final DeleteCopier deleteCopier; private final Origin origin;
         private final Target target;
 
-        Copy(BaseTable base, Metadata metadata, Origin origin, Target target) {
+        Copy(BaseTable base, Metadata metadata, DeleteCopier.Listing deletes, Origin origin, Target target) { this.deletes = deletes; this.deleteCopier = new DeleteCopier(origin, target, executor);
             this.base = base;
             this.metadata = metadata;
             this.last = Objects.requireNonNull(metadata.currentSnapshot(), "a version without rows");
@@ -163,7 +162,7 @@ public final class IcebergCopier implements BaseCopier {
                                     target.doWithout(manifest.rows(), failure);
                                     return Futures.completed(Optional.<Relisted>empty());
                                 }
-                                return copyAll(filesIn(manifest, bytes))
+                                return copyAll(filesIn(manifest, bytes, deletes))
                                         .thenComposeAsync(files -> relist(manifest, bytes, files), executor);
                             },
                             executor)
@@ -171,7 +170,7 @@ public final class IcebergCopier implements BaseCopier {
         }
 
         private CompletableFuture<List<File>> copyAll(List<File> files) {
-            return LakeStore.inTurns(files, target::copy)
+            return LakeStore.inTurns(files, deleteCopier::copy)
                     .thenApply(kept -> IntStream.range(0, files.size())
                             .filter(kept::get)
                             .mapToObj(files::get)
@@ -183,7 +182,24 @@ public final class IcebergCopier implements BaseCopier {
                 return Futures.completed(Optional.empty());
             }
             var kept = new HashSet<>(files.stream().map(File::key).toList());
-            Upload upload = rename(keyIn(old.path()), AvroFiles.edit(bytes, entry -> adopt(entry, old, kept)));
+            return list(old, files, AvroFiles.edit(bytes, entry -> adopt(entry, old, kept))).thenApply(Optional::of); }
+
+/** Lists the delete files of the data files that were copied. */
+private CompletableFuture<List<Relisted>> relistDeletes(List<File> copied) {
+Map<String, File> byKey = copied.stream().flatMap(file -> Stream.ofNullable(file.deletes())).collect(Collectors.toMap(File::key, file -> file));
+var relisted = new ArrayList<CompletableFuture<Relisted>>();
+deletes.manifests().forEach((old, bytes) -> {
+List<File> files = DeleteEntry.allIn(bytes).stream().flatMap(entry -> Stream.ofNullable(byKey.get(keyIn(entry.location())))).toList();
+if (!files.isEmpty()) {
+relisted.add(list(old, files, AvroFiles.edit(bytes, entry -> deleteCopier.adopt((GenericRecord) entry.get("data_file")) && adopt(entry, old))));
+}
+});
+return Futures.all(relisted);
+}
+
+/** Stores the edited bytes of a manifest, which now add these files. */
+private CompletableFuture<Relisted> list(Manifest old, List<File> files, byte[] edited) {
+Upload upload = rename(keyIn(old.path()), edited);
             var manifest = new Manifest(
                     target.locationOf(upload.key()),
                     upload.bytes().length,
@@ -198,10 +214,10 @@ public final class IcebergCopier implements BaseCopier {
                     0L,
                     0L,
                     old.partitions());
-            return store(upload).thenApply(_ -> Optional.of(new Relisted(manifest, files)));
+            return store(upload).thenApply(_ -> new Relisted(manifest, files));
         }
 
-        /** Makes the entry one of the new snapshot's, with the sequence numbers that it had inherited spelt out. */
+        /** Makes a data file's entry name its copy, or returns false if it has none. */
         private boolean adopt(GenericRecord entry, Manifest manifest, Set<String> kept) {
             var file = (GenericRecord) entry.get("data_file");
             String key = keyIn(file.get("file_path").toString());
@@ -209,7 +225,10 @@ public final class IcebergCopier implements BaseCopier {
                 return false;
             }
             file.put("file_path", target.locationOf(target.keyFor(key)));
-            entry.put("status", Status.ADDED.code());
+            return adopt(entry, manifest); }
+
+/** Makes the entry one of the new snapshot's, with the sequence numbers that it had inherited spelt out. */
+private boolean adopt(GenericRecord entry, Manifest manifest) { entry.put("status", Status.ADDED.code());
             entry.put("snapshot_id", snapshotId);
             for (String field : List.of("sequence_number", "file_sequence_number")) {
                 entry.put(field, Objects.requireNonNullElse(entry.get(field), manifest.sequenceNumber()));
@@ -218,7 +237,11 @@ public final class IcebergCopier implements BaseCopier {
         }
 
         CompletableFuture<BaseTable> finish(TableDefinition table, List<Relisted> relisted) {
-            List<Manifest> manifests = relisted.stream().map(Relisted::manifest).toList();
+List<File> files = relisted.stream().flatMap(some -> some.files().stream()).toList();
+return relistDeletes(files).thenComposeAsync(ofDeletes -> finish(table, files, Stream.concat(relisted.stream(), ofDeletes.stream()).map(Relisted::manifest).toList()), executor);
+}
+
+private CompletableFuture<BaseTable> finish(TableDefinition table, List<File> files, List<Manifest> manifests) {
             Upload list = rename(
                     keyIn(last.manifestList()),
                     ManifestLists.write(snapshotId, null, last.sequenceNumber(), manifests));
@@ -229,9 +252,7 @@ public final class IcebergCopier implements BaseCopier {
                     snapshotId,
                     null,
                     metadata.lastUpdatedMs(),
-                    summaryOf(relisted.stream()
-                                    .flatMap(some -> some.files().stream())
-                                    .toList())
+                    summaryOf(files)
                             .entries(),
                     listLocation,
                     hasLaterColumns ? table.schemaId() : last.schemaId());
@@ -243,7 +264,7 @@ public final class IcebergCopier implements BaseCopier {
                             metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())
                                     .with(
                                             listLocation.substring(0, listLocation.lastIndexOf('/')),
-                                            SegmentRef.listedIn(metadata, List.of()))
+                                            propertiesWith(files))
                                     .at(timeline.position(table))));
             boolean wantsMaintenance = base.wantsMaintenance() || hasLaterColumns;
             // No older snapshot is left, but replacements' filters still wait for their purge.
@@ -253,7 +274,13 @@ public final class IcebergCopier implements BaseCopier {
                             new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance, timeline, purgeAt));
         }
 
-        private Summary summaryOf(List<File> files) {
+        /** A lost file may have held a key's newest row, and a follower who had not read it would keep an older one (rule K6). */
+private Map<String, String> propertiesWith(List<File> files) {
+Map<String, String> properties = SegmentRef.listedIn(metadata, List.of());
+return Summary.of(last).isKeyed() && files.size() < Summary.of(last).total().files() ? KeyHistory.in(properties).forgetting(base.timeline().sequence()).listedIn(properties) : properties;
+}
+
+private Summary summaryOf(List<File> files) {
             List<Merge> everything = Summary.of(last).totalGenerations().entrySet().stream()
                     .map(tablet -> new Merge(tablet.getKey(), 1, tablet.getValue(), List.of()))
                     .toList();
@@ -261,9 +288,10 @@ public final class IcebergCopier implements BaseCopier {
                     files.size(),
                     files.stream().mapToLong(File::rows).sum(),
                     files.stream().mapToLong(File::sizeBytes).sum());
-            return Summary.of(null)
-                    .afterAppend(everything, amount)
-                    .withTotalRemoved(Summary.of(last).totalRemoved());
+            Summary summary = Summary.of(null).afterAppend(everything, amount).withTotalRemoved(Summary.of(last).totalRemoved());
+Summary.Hidden hidden = Summary.Hidden.NONE;
+for (File file : files) { if (file.deletes() != null) { hidden = hidden.plus(DeleteEntry.Counts.in(file.deletes().key())); } }
+return Summary.of(last).isKeyed() ? summary.hiding(hidden, hidden, Summary.Hidden.NONE, List.of()) : summary;
         }
 
         /** The object's key at the target, with the checksum of its new bytes. */

@@ -1,5 +1,6 @@
 package io.tidewater.lake.history;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
@@ -71,7 +72,9 @@ public final class WholeHistory {
                 return this;
             }
             Snapshot root = first.getFirst().squashed();
-            return new Run(List.of(root, first.getLast().after(root)), laterSnapshots, laterLog, hasRefusals);
+            // The snapshots of a table with a primary key have parents that nobody has seen, and keep them.
+Snapshot next = Objects.equals(first.getLast().parentSnapshotId(), first.getFirst().snapshotId()) ? first.getLast().after(root) : first.getLast();
+return new Run(List.of(root, next), laterSnapshots, laterLog, hasRefusals);
         }
     }
 

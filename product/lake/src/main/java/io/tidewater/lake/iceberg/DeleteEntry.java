@@ -50,7 +50,10 @@ public record DeleteEntry(String location, long sizeBytes, String dataLocation, 
             return stem + "-" + superseded + "_" + markers + "_" + bitmapBytes;
         }
 
-        public long rows() {
+        /** What {@link #named} was given for the file with this key. */
+public static String stemOf(String key) { return IN_NAME.matcher(key).replaceFirst(""); }
+
+public long rows() {
             return superseded + markers;
         }
     }

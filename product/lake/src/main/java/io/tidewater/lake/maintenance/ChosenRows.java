@@ -5,13 +5,13 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Which of the rows that a rewrite reads it writes. It is asked about them in their order. */
-final class ChosenRows {
+public final class ChosenRows {
     /** Absent if all are chosen. */
     private final @Nullable BitSet rows;
 
     private int passed;
 
-    ChosenRows(@Nullable BitSet rows) {
+    public ChosenRows(@Nullable BitSet rows) {
         this.rows = rows;
     }
 
@@ -39,7 +39,7 @@ final class ChosenRows {
     }
 
     /** The chosen ones of the next rows. */
-    RowBatch among(RowBatch batch) {
+    public RowBatch among(RowBatch batch) {
         BitSet some = next(batch.rowCount()).rows;
         return some == null ? batch : batch.select(some.stream().toArray());
     }

@@ -1,5 +1,7 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.keys.StandingRows;
+import org.apache.iceberg.PartitionSpec;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -43,7 +45,7 @@ final class Compaction {
 
     private final LakeStore store;
     private final TableDefinition table;
-    private final Plan plan;
+    private final PartitionSpec currentSpec; private final StandingRows standing; private final Plan plan;
     private final List<DataFile> renewed;
     private final List<DataFile> outdated;
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
@@ -52,15 +54,15 @@ final class Compaction {
     private final Map<DataFile, TidewaterException> unfit = new LinkedHashMap<>();
 
     /** @param aside the locations of files that have failed before, and so are joined with no other */
-    Compaction(LakeStore store, TableDefinition table, List<DataFile> files, Set<String> aside) {
+    Compaction(LakeStore store, TableDefinition table, PartitionSpec currentSpec, StandingRows standing, List<DataFile> files, Set<String> aside) {
         this.store = store;
-        this.table = table;
+        this.table = table; this.currentSpec = currentSpec; this.standing = standing;
         this.plan = Policy.plan(
-                files.stream().filter(file -> !aside.contains(file.location())).toList());
+                files.stream().filter(file -> !aside.contains(file.location())).toList(), standing::countIn);
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
                 .filter(file -> FileSchemas.idIn(file.location()) < needed
-                        || Policy.isSwollen(file)
+                        || Policy.isSwollen(file) || standing.isWorn(file) || Policy.wantsPartitions(table, file)
                         || SortMarks.lacksOrderOf(table, file.location()))
                 .toList();
         this.renewed = Policy.filesToRenew(outdated, plan);
@@ -85,7 +87,7 @@ final class Compaction {
 
     /** Takes seconds, once the files are fetched. It is called on the executor, and completes there. */
     CompletableFuture<Result> run(DataFileEncoder encoder, Sink sink, Executor executor) {
-        var rewriter = new FileRewriter(table, encoder, sink, executor);
+        var rewriter = new FileRewriter(table, standing, encoder, sink, executor);
         var widths = new Widths(file -> table.schemaId() == 0
                 ? 0
                 : FileSchemas.widthOf(held(file).parseFooter().storedSchema()));
@@ -97,7 +99,7 @@ final class Compaction {
             if (sound.size() < 2) {
                 continue;
             }
-            for (List<DataFile> group : widths.divide(sound)) {
+            for (List<DataFile> group : widths.divide(sound, standing::countIn)) {
                 joined = joined.thenComposeAsync(_ -> join(group, rewriter), executor);
             }
         }
@@ -144,7 +146,7 @@ final class Compaction {
             return Futures.done();
         }
         return (isHeld ? CompletableFuture.completedFuture(held(file)) : OpenFile.withFooter(store, file))
-                .thenComposeAsync(open -> rewriter.rewrite(List.of(open)), executor)
+                .thenComposeAsync(open -> Policy.wantsPartitions(table, file) ? rewriter.partition(open, currentSpec) : rewriter.rewrite(List.of(open)), executor)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             contents.remove(file.location());

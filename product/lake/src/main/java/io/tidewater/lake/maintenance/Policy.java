@@ -1,5 +1,9 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.compat.DisputedPartitions;
+import io.tidewater.lake.keys.StandingRows;
+import io.tidewater.lake.merge.DataFileEncoder;
+import java.util.function.ToLongFunction;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
@@ -24,6 +28,9 @@ public final class Policy {
     private static final int MIN_COMMITS_PER_ROUND = 10;
 
     private static final int MAX_COMMITS_PER_ROUND = 16;
+
+/** With a primary key, each small file costs every commit a scan and mostly a delete file, so they are joined sooner. */
+private static final int KEYED_COMMITS_PER_ROUND = 3;
 
     /** A file of either size costs a reader far more to read than to open, and is left alone. */
     private static final long SMALL_BYTES = 16 << 20;
@@ -60,7 +67,7 @@ public final class Policy {
 
     /** The period differs by table, so that tables created together do not fall due together. Merges count as well as commits, since each leaves its own files however many share a version. */
     public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
-        int period = MIN_COMMITS_PER_ROUND
+        int period = table.primaryKey() != null ? KEYED_COMMITS_PER_ROUND : MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
         return merges >= period * table.tablets()
                 || hasWorkLeft(table, manifests)
@@ -92,10 +99,10 @@ public final class Policy {
     }
 
     /** What a round only lists again, before any is folded: stale manifests, or ones that would outgrow a round. */
-    static List<Manifest> manifestsToRelist(TableDefinition table, List<Manifest> all, long nowMillis) {
+    static List<Manifest> manifestsToRelist(TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
         List<Manifest> stale = StaleManifests.among(all, table);
         List<Manifest> wanted = stale.isEmpty()
-                ? manifestsToFold(table, all, nowMillis).stream()
+                ? manifestsToFold(table, all, worn, nowMillis).stream()
                         .filter(manifest -> StaleManifests.growthOf(manifest, table) > WORKING_MANIFEST_BYTES)
                         .toList()
                 : stale;
@@ -123,7 +130,7 @@ public final class Policy {
     }
 
     /** {@link Shelves} that are due, or else the working manifest, the oldest fresh ones that fit in a round, and one with outdated or else unsorted files if those have none. */
-    static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all, long nowMillis) {
+    static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
         List<Manifest> shelves = Shelves.toFold(all);
         if (!shelves.isEmpty()) {
             return Stream.concat(
@@ -132,7 +139,7 @@ public final class Policy {
                             all.stream().filter(manifest -> manifest.files() == 0))
                     .toList();
         }
-        List<Manifest> outdated = nextToRenew(table, all, nowMillis);
+        List<Manifest> outdated = nextToRenew(table, all, worn, nowMillis);
         var wanted = outdated.stream().map(Manifest::path).collect(Collectors.toSet());
         UnaryOperator<List<Manifest>> toRenew = some -> some.stream()
                 .filter(manifest -> wanted.contains(manifest.path()))
@@ -156,9 +163,9 @@ public final class Policy {
     }
 
     /** A round that fails leaves no trace, so the time draws among those set aside, lest one keep the rest waiting. */
-    private static List<Manifest> nextToRenew(TableDefinition table, List<Manifest> all, long nowMillis) {
+    private static List<Manifest> nextToRenew(TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
         return Stream.of(all.stream().filter(manifest -> !isAside(manifest)).toList(), all)
-                .flatMap(some -> Stream.of(StaleManifests.withOutdatedFiles(some, table), unsorted(table, some)))
+                .flatMap(some -> Stream.of(StaleManifests.withOutdatedFiles(some, table), unsorted(table, some), worn))
                 .filter(some -> !some.isEmpty())
                 .findFirst()
                 .map(some -> isAside(some.getFirst())
@@ -167,7 +174,18 @@ public final class Policy {
                 .orElse(List.of());
     }
 
-    static boolean isAside(Manifest manifest) {
+    /** The manifests with a file that is to be rewritten only because the table has a primary key. Those that were set aside stay there. */
+static List<Manifest> worn(TableDefinition table, StandingRows standing) {
+return standing.manifestsWith(file -> standing.isWorn(file) || wantsPartitions(table, file)).stream().filter(manifest -> !isAside(manifest)).toList();
+}
+
+/** A table with a primary key merges its rows without partitions (rule K2). A file gets them once it is large. */
+static boolean wantsPartitions(TableDefinition table, DataFile file) {
+return table.primaryKey() != null && !table.partitionBy().isEmpty() && file.specId() == DisputedPartitions.SPEC_ID && !isSmall(file)
+ && file.location().indexOf(DataFileEncoder.PARTED, file.location().lastIndexOf('/')) < 0;
+}
+
+static boolean isAside(Manifest manifest) {
         return manifest.path().indexOf(ASIDE, manifest.path().lastIndexOf('/')) >= 0;
     }
 
@@ -198,7 +216,7 @@ public final class Policy {
      * together. So a row's file at least doubles whenever the row is rewritten, and each file that is left is larger
      * than all smaller ones together: both rewrites per row and small files per partition are logarithmic.
      */
-    static Plan plan(List<DataFile> files) {
+    static Plan plan(List<DataFile> files, ToLongFunction<DataFile> rowsOf) {
         var partitions = new LinkedHashMap<List<@Nullable Object>, List<DataFile>>();
         for (DataFile file : files) {
             if (isSmall(file)) {
@@ -212,10 +230,10 @@ public final class Policy {
         boolean cutShort = false;
         for (List<DataFile> small : partitions.values()) {
             var ascending = small.stream()
-                    .sorted(Comparator.comparingLong(DataFile::recordCount))
+                    .sorted(Comparator.comparingLong(rowsOf))
                     .toList();
-            int affordable = joinable(ascending.subList(0, budget.covers(ascending)));
-            cutShort |= affordable < joinable(ascending);
+            int affordable = joinable(ascending.subList(0, budget.covers(ascending)), rowsOf);
+            cutShort |= affordable < joinable(ascending, rowsOf);
             if (affordable > 0) {
                 var group = new ArrayList<>(small);
                 group.retainAll(ascending.subList(0, affordable));
@@ -235,11 +253,11 @@ public final class Policy {
         return values;
     }
 
-    private static int joinable(List<DataFile> ascending) {
+    private static int joinable(List<DataFile> ascending, ToLongFunction<DataFile> rowsOf) {
         int count = 0;
         long rowsBefore = 0;
         for (int i = 0; i < ascending.size(); i++) {
-            long rows = ascending.get(i).recordCount();
+            long rows = rowsOf.applyAsLong(ascending.get(i));
             if (i > 0 && rows <= rowsBefore) {
                 count = i + 1;
             }

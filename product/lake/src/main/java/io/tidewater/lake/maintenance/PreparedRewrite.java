@@ -1,5 +1,7 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.keys.Moves;
+import io.tidewater.lake.keys.Resolution;
 import static java.util.stream.Collectors.toSet;
 
 import io.tidewater.api.error.ErrorCode;
@@ -38,18 +40,17 @@ public record PreparedRewrite(
         Amount removed,
         Amount added,
         List<String> replacedKeys,
-        History.Change history,
-        boolean more)
+        History.Change history, Moves moves, boolean more)
         implements Rewrite {
     /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
     public Version finish(Commit commit, TableDefinition table) {
-        return finish(commit, table, () -> {});
+        return finish(commit, table, Resolution.NONE, () -> {});
     }
 
     /** The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was dropped. */
-    public Version finish(Commit commit, TableDefinition table, Runnable afterDroppedValues) {
+    public Version finish(Commit commit, TableDefinition table, Resolution keys, Runnable afterDroppedValues) {
         List<Manifest> kept = keptOf(commit);
-        boolean applied = applyTo(commit, table);
+        boolean applied = applyTo(commit, table, keys);
         int dropped = FieldChange.lastIn(table, change -> change.to() == null);
         if (applied && dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)) {
             afterDroppedValues.run();
@@ -66,7 +67,7 @@ public record PreparedRewrite(
     }
 
     /** Adds its snapshot to the commit, or says that it has been given up. */
-    boolean applyTo(Commit commit, TableDefinition table) {
+    boolean applyTo(Commit commit, TableDefinition table, Resolution keys) {
         commit.discard(wasted);
         List<Manifest> kept = keptOf(commit);
         if (kept.size() != commit.manifests().size() - oldManifests.size()) {
@@ -81,10 +82,10 @@ public record PreparedRewrite(
         }
         // A purge may leave one snapshot, which cannot both stand for those that have gone and be the current one.
         if (!oldManifests.isEmpty() || (commit.sequence() > 1 && history.firstSequence() == commit.sequence())) {
-            commit.addSnapshot(
+            keys.addSnapshot(commit, 
                     snapshotId, kept, newManifests, commit.parentSummary().afterRewrite(added, removed, replacedKeys));
         }
-        commit.apply(history);
+        commit.apply(history); keys.keepHistory(commit);
         return true;
     }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.keys.Moves;
+import io.tidewater.lake.keys.PrimaryKeys;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -40,10 +43,10 @@ public final class Rewriter {
     private final LakeStore store;
     private final Manifests manifests;
     private final History history;
-    private final Executor executor;
+    private final PrimaryKeys keys; private final Executor executor;
     private final Budget relisting = new Budget(Policy.RELISTED_AT_ONCE_BYTES, 0);
 
-    public Rewriter(LakeStore store, Manifests manifests, History history, Executor executor) {
+    public Rewriter(LakeStore store, Manifests manifests, History history, PrimaryKeys keys, Executor executor) { this.keys = keys;
         this.store = store;
         this.manifests = manifests;
         this.history = history;
@@ -51,27 +54,23 @@ public final class Rewriter {
     }
 
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, TableSpecs specs, Contents base, String keyPrefix, long nowMillis, Sink sink) {
+            TableDefinition table, TableSpecs specs, Contents base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
         Metadata metadata = base.parseMetadata();
         if (table.schemaId() < metadata.currentSchemaId()) {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
         }
-        List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests(), nowMillis);
-        if (!relisted.isEmpty()) {
-            return relist(table, specs, metadata, relisted, keyPrefix, nowMillis, sink)
-                    .thenApply(round -> round);
-        }
-        List<Manifest> folded = Policy.manifestsToFold(table, base.manifests(), nowMillis);
-        int specId =
-                folded.isEmpty() ? specs.current().specId() : folded.getFirst().partitionSpecId();
-        var round = new Round(table, specs.byId(specId), metadata, folded, keyPrefix, nowMillis);
-        return manifests
-                .fetch(round.folded, specs)
-                .thenComposeAsync(
-                        fetched ->
-                                round.run(fetched, !folded.containsAll(Policy.unsorted(table, base.manifests())), sink),
-                        executor);
+        return keys.standingRows(table, base, surelyMillis, executor).thenCompose(standing -> {
+            List<Manifest> worn = Policy.worn(table, standing);
+            List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests(), worn, nowMillis);
+            if (!relisted.isEmpty()) {
+                return relist(table, specs, metadata, relisted, keyPrefix, nowMillis, sink).thenApply(round -> round);
+            }
+            List<Manifest> folded = Policy.manifestsToFold(table, base.manifests(), worn, nowMillis);
+            var round = new Round(table, specs, standing, metadata, folded, keyPrefix, nowMillis);
+            boolean leavesWork = !folded.containsAll(Policy.unsorted(table, base.manifests())) || !folded.containsAll(worn);
+            return manifests.fetch(folded, specs).thenComposeAsync(fetched -> round.run(fetched, leavesWork, sink), executor);
+        });
     }
 
     /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
@@ -96,13 +95,13 @@ public final class Rewriter {
                         Amount.of(List.of()),
                         Amount.of(List.of()),
                         keysOfManifests(old),
-                        History.Change.none(metadata),
+                        History.Change.none(metadata), Moves.NONE,
                         true));
     }
 
     private final class Round {
         private final TableDefinition table;
-        private final PartitionSpec spec;
+        private final TableSpecs specs; private final PartitionSpec spec; private final StandingRows standing;
         private final Metadata metadata;
         private final List<Manifest> folded;
         private final String keyPrefix;
@@ -110,17 +109,15 @@ public final class Rewriter {
         private final long nowMillis;
         private final List<Manifests.Written> written = new ArrayList<>();
         private Map<String, Long> addedBy = Map.of();
-        private boolean leavesUnsorted;
+        private boolean leavesWork;
 
         Round(
-                TableDefinition table,
-                PartitionSpec spec,
-                Metadata metadata,
+                TableDefinition table, TableSpecs specs, StandingRows standing, Metadata metadata,
                 List<Manifest> folded,
                 String keyPrefix,
                 long nowMillis) {
             this.table = table;
-            this.spec = spec;
+            this.specs = specs; this.spec = folded.isEmpty() ? specs.current() : specs.byId(folded.getFirst().partitionSpecId()); this.standing = standing;
             this.metadata = metadata;
             this.folded = folded;
             this.keyPrefix = keyPrefix;
@@ -128,12 +125,11 @@ public final class Rewriter {
             this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersAreUnsorted, Sink sink) {
-            leavesUnsorted = othersAreUnsorted;
+        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersNeedRewriting, Sink sink) { leavesWork = othersNeedRewriting;
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
-            var compaction = new Compaction(store, table, files, asideAmong(fetched));
+            var compaction = new Compaction(store, table, specs.current(), standing, files, asideAmong(fetched));
             var encoder = new DataFileEncoder(spec, keyPrefix + "c", table.schemaId());
             return compaction
                     .fetch()
@@ -141,13 +137,13 @@ public final class Rewriter {
                             history.tidy(metadata, keyPrefix, nowMillis),
                             (_, tidied) -> compaction
                                     .run(encoder, sink, executor)
-                                    .thenApply(compacted -> fold(entries, files, compacted, tidied)),
+                                    .thenCompose(compacted -> standing.moved(compacted.removed(), manifests.describe(specs, compacted.added().files()), compacted.added().uploads()).thenApply(moves -> fold(entries, files, compacted, moves, tidied))),
                             executor)
                     .thenCompose(rewrite -> rewrite);
         }
 
         private Rewrite fold(
-                Entries entries, List<DataFile> files, Compaction.Result compacted, History.Change tidied) {
+                Entries entries, List<DataFile> files, Compaction.Result compacted, Moves moves, History.Change tidied) {
             List<DataFile> removed = compacted.removed();
             if (!compacted.unfit().isEmpty()
                     && removed.isEmpty()
@@ -157,15 +153,16 @@ public final class Rewriter {
                 throw compacted.unfit().values().iterator().next();
             }
             Entries compactedEntries =
-                    manifests.describe(TableSpecs.only(spec), compacted.added().files());
+                    manifests.describe(specs, compacted.added().files());
             List<DataFile> added = compactedEntries.withoutStatistics();
-            if (Amount.of(added).rows() != Amount.of(removed).rows()) {
+            if (Amount.of(added).rows() != standing.copiedOf(removed)) {
                 throw new IllegalStateException("compacting " + Amount.of(removed) + " gave " + Amount.of(added));
             }
             var working = new ArrayList<>(files);
             working.removeAll(new HashSet<>(removed));
             working.removeAll(compacted.unfit().keySet());
-            working.addAll(added);
+            added.stream().filter(file -> file.specId() == spec.specId()).forEach(working::add);
+leavesWork |= working.stream().anyMatch(file -> standing.isWorn(file) || Policy.wantsPartitions(table, file));
             int perManifest = Policy.filesPerManifest(table, folded);
             boolean ofShelves = !folded.isEmpty() && folded.getFirst().is(Kind.SHELF);
             // Files that are waiting for the next round must not be settled before it.
@@ -179,8 +176,10 @@ public final class Rewriter {
                     ofShelves ? shelvedAgain(leaving, perManifest, compacted.more()) : placesOf(leaving, perManifest)) {
                 write(all, shelf.files(), List.of(), shelf.kind(), oldestSchemaOf(shelf.files()), shelf.stem());
             }
-            if (!compacted.unfit().isEmpty()) {
-                List<DataFile> unfit = List.copyOf(compacted.unfit().keySet());
+            // Files that have just got their partitions go to the current spec, as a commit's would in a table without a key.
+List<DataFile> parted = added.stream().filter(file -> file.specId() != spec.specId()).toList();
+if (!parted.isEmpty()) { write(all, parted, List.of(), Kind.FRESH, table.schemaId()); }
+if (!compacted.unfit().isEmpty()) { List<DataFile> unfit = List.copyOf(compacted.unfit().keySet());
                 write(all, unfit, List.of(), Kind.SETTLED, oldestSchemaOf(unfit), Policy.ASIDE);
             }
             // A removed file's entry is as long as any, and a round may remove several manifests' worth.
@@ -192,7 +191,7 @@ public final class Rewriter {
                 write(all, working, apart ? List.of() : removed, Kind.WORKING, oldestSchemaOf(working));
             }
             var uploads = new ArrayList<>(compacted.added().uploads());
-            written.forEach(manifest -> uploads.add(manifest.upload()));
+            written.forEach(manifest -> uploads.add(manifest.upload())); written.forEach(standing::noteListed);
             uploads.addAll(tidied.uploads());
             var replaced = new ArrayList<>(keysOf(removed));
             replaced.addAll(keysOfManifests(folded));
@@ -207,9 +206,9 @@ public final class Rewriter {
                     Amount.of(removed),
                     Amount.of(added),
                     replaced,
-                    tidied,
+                    tidied, moves,
                     // Shelves may have taken the turn of a round that was due for another reason.
-                    compacted.more() || ofShelves || leavesUnsorted);
+                    compacted.more() || ofShelves || leavesWork);
         }
 
         private List<Shelves.Shelf> placesOf(List<DataFile> leaving, int perManifest) {
@@ -249,7 +248,8 @@ public final class Rewriter {
                     file -> gone.contains(file.location())
                             ? ManifestEntry.replaced(file, snapshotId)
                             : liveEntryOf(file));
-            written.add(manifests.write(spec, entries, kind, fileSchemaId, keyPrefix + written.size() + stem));
+            PartitionSpec own = live.isEmpty() ? spec : specs.byId(live.getFirst().specId());
+written.add(manifests.write(own, entries, kind, fileSchemaId, keyPrefix + written.size() + stem));
         }
 
         private ManifestEntry liveEntryOf(DataFile file) {

@@ -1,5 +1,9 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.keys.Moves;
+import io.tidewater.lake.keys.PrimaryKeys;
+import io.tidewater.lake.keys.Resolution;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -75,14 +79,14 @@ public final class Sifter {
     private final LakeStore store;
     private final Manifests manifests;
     private final History history;
-    private final Rewriter relister;
+    private final PrimaryKeys primaryKeys; private final Rewriter relister;
     private final Executor executor;
 
-    public Sifter(LakeStore store, Manifests manifests, History history, Executor executor) {
+    public Sifter(LakeStore store, Manifests manifests, History history, PrimaryKeys keys, Executor executor) { this.primaryKeys = keys;
         this.store = store;
         this.manifests = manifests;
         this.history = history;
-        this.relister = new Rewriter(store, manifests, history, executor);
+        this.relister = new Rewriter(store, manifests, history, keys, executor);
         this.executor = executor;
     }
 
@@ -107,16 +111,7 @@ public final class Sifter {
                                                 table, specs, base.parseMetadata(), stale, keyPrefix, nowMillis, sink)
                                         .thenApply(relisted -> new PreparedRemoval(relisted, List.of()));
                             }
-                            return new Round(
-                                            table,
-                                            specs,
-                                            base.parseMetadata(),
-                                            removal,
-                                            reach,
-                                            keyPrefix,
-                                            nowMillis,
-                                            sink)
-                                    .run(base.manifests());
+                            return primaryKeys.standingRows(table, base, 0, executor).thenCompose(standing -> new Round(table, specs, base.parseMetadata(), standing, removal, reach, keyPrefix, nowMillis, sink).run(base.manifests()));
                         },
                         executor);
     }
@@ -145,7 +140,7 @@ public final class Sifter {
         private final TableDefinition table;
         private final TableSpecs specs;
         private final Metadata metadata;
-        private final Removal removal;
+        private final StandingRows standing; private final Removal removal;
         private final Reach reach;
         private final String keyPrefix;
 
@@ -156,7 +151,7 @@ public final class Sifter {
         private final List<PreparedRemoval.Doomed> doomed = new ArrayList<>();
         private final List<String> stored = new ArrayList<>();
         private final List<String> replacedKeys = new ArrayList<>();
-        private Amount removed = Amount.NONE;
+        private Moves moves = Moves.NONE; private Amount removed = Amount.NONE;
         private Amount added = Amount.NONE;
         private Amount spent = Amount.NONE;
         private long manifestBytes;
@@ -167,8 +162,7 @@ public final class Sifter {
         Round(
                 TableDefinition table,
                 TableSpecs specs,
-                Metadata metadata,
-                Removal removal,
+                Metadata metadata, StandingRows standing, Removal removal,
                 Reach reach,
                 String keyPrefix,
                 long nowMillis,
@@ -176,7 +170,7 @@ public final class Sifter {
             this.table = table;
             this.specs = specs;
             this.metadata = metadata;
-            this.removal = removal;
+            this.standing = standing; this.removal = removal;
             this.reach = reach;
             this.keyPrefix = keyPrefix;
 
@@ -207,7 +201,7 @@ public final class Sifter {
                                     removed,
                                     added,
                                     replacedKeys,
-                                    History.Change.none(metadata),
+                                    History.Change.none(metadata), moves,
                                     more),
                             doomed));
         }
@@ -264,7 +258,7 @@ public final class Sifter {
                 this.sort = Sort.of(fetched.manifests().getFirst());
                 this.ownSpec = specs.byId(sort.specId);
                 this.stem = keyPrefix + "r" + batches++;
-                this.splitting = new Splitting(store, table, ownSpec, removal, stem, sink, executor);
+                this.splitting = new Splitting(store, table, ownSpec, standing, removal, stem, sink, executor);
             }
 
             CompletableFuture<Void> sift() {
@@ -309,7 +303,7 @@ public final class Sifter {
                 Entries all = fetched.files().followedBy(manifests.describe(specs, made));
                 List<DataFile> inputs =
                         fetched.files().filter(splitting::wasSplit).withoutStatistics();
-                if (Amount.ofEncoded(made).rows() != Amount.of(inputs).rows()) {
+                if (Amount.ofEncoded(made).rows() != standing.copiedOf(inputs)) {
                     throw new IllegalStateException(
                             "splitting " + Amount.of(inputs) + " gave " + Amount.ofEncoded(made));
                 }
@@ -349,7 +343,7 @@ public final class Sifter {
                     doomed.add(new PreparedRemoval.Doomed(newManifests.getLast(), ownSpec, dropped));
                     spent = spent.plus(new Amount(dropped.size(), 0, 0));
                 }
-                return sink.store(uploads);
+                return sink.store(uploads).thenCompose(_ -> standing.moved(inputs, manifests.describe(specs, made), List.of())).thenAccept(moved -> moves = moves.plus(moved));
             }
 
             /** The others stay listed for the next round, but a replacement has only this one. */
@@ -392,7 +386,7 @@ public final class Sifter {
                             stem + "_" + uploads.size() + (kind == Kind.SHELF ? sort.shelf : ""));
                     newManifests.add(written.manifest());
                     stored.add(written.upload().key());
-                    uploads.add(written.upload());
+                    uploads.add(written.upload()); standing.noteListed(written);
                 }
             }
         }
@@ -404,8 +398,8 @@ public final class Sifter {
      * the first snapshot with no trace of the rows.
      */
     public boolean apply(
-            PreparedRemoval removal, Commit commit, TableDefinition table, String keyPrefix, long nowMillis) {
-        if (!removal.split().applyTo(commit, table)) {
+            PreparedRemoval removal, Commit commit, TableDefinition table, Resolution resolution, String keyPrefix, long nowMillis) {
+        if (!removal.split().applyTo(commit, table, resolution)) {
             return false;
         }
         if (removal.doomed().isEmpty()) {
@@ -415,15 +409,14 @@ public final class Sifter {
         long deleteId = SnapshotIds.ofStepFrom(commit.parent(), listedAt + 1, nowMillis);
         var kept = new ArrayList<>(commit.manifests());
         var notices = new ArrayList<Manifest>();
-        var keys = new ArrayList<String>();
-        Amount gone = Amount.NONE;
+        var keys = new ArrayList<String>(); var dropped = new ArrayList<DataFile>();
         for (PreparedRemoval.Doomed some : removal.doomed()) {
             List<DataFile> files =
                     some.entries().stream().map(ManifestEntry::file).toList();
             kept.removeIf(manifest -> manifest.path().equals(some.manifest().path()));
             keys.add(store.keyOf(some.manifest().path()));
             files.forEach(file -> keys.add(store.keyOf(file.location())));
-            gone = gone.plus(Amount.of(files));
+            dropped.addAll(files);
             Manifests.Written notice = manifests.write(
                     some.spec(),
                     Iterators.map(some.entries().iterator(), entry -> entry.droppedBy(deleteId, listedAt)),
@@ -433,7 +426,7 @@ public final class Sifter {
             commit.include(notice.upload());
             notices.add(notice.manifest());
         }
-        commit.addSnapshot(deleteId, kept, notices, commit.parentSummary().afterDelete(gone, keys));
+        resolution.addRemoval(commit, deleteId, kept, notices, commit.parentSummary().afterDelete(Amount.of(dropped), keys), dropped);
         commit.addSnapshot(
                 SnapshotIds.ofStepFrom(commit.parent(), listedAt + 2, nowMillis),
                 kept,

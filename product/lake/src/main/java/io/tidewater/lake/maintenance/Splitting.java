@@ -1,5 +1,7 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.lake.keys.StandingRows;
+import java.util.stream.Stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -34,7 +36,7 @@ final class Splitting {
     private record Side(DataFileEncoder encoder, FileRewriter rewriter) {}
 
     private final LakeStore store;
-    private final Removal removal;
+    private final StandingRows standing; private final Removal removal;
     private final RowFinder finder;
     private final RowFinder pressing;
     private final Sink sink;
@@ -47,20 +49,19 @@ final class Splitting {
     Splitting(
             LakeStore store,
             TableDefinition table,
-            PartitionSpec spec,
-            Removal removal,
+            PartitionSpec spec, StandingRows standing, Removal removal,
             String keyPrefix,
             Sink sink,
             Executor executor) {
         this.store = store;
-        this.removal = removal;
+        this.standing = standing; this.removal = removal;
         this.finder = new RowFinder(TableSpecs.only(spec), removal.rows(), sink::giveWay, executor);
         this.pressing = new RowFinder(TableSpecs.only(spec), removal.pressing(), sink::giveWay, executor);
         this.sink = sink;
         this.executor = executor;
         Function<String, Side> side = stem -> {
             var encoder = new DataFileEncoder(spec, keyPrefix + stem, table.schemaId());
-            return new Side(encoder, new FileRewriter(table, encoder, sink, executor));
+            return new Side(encoder, new FileRewriter(table, standing, encoder, sink, executor));
         };
         this.spared = side.apply("c");
         this.doomed = side.apply("x");
@@ -82,8 +83,7 @@ final class Splitting {
     private Share doomedShareOf(DataFile file) {
         String damaged = removal.damagedFile();
         if (damaged != null) {
-            return damaged.equals(file.location()) || damaged.equals(store.keyOf(file.location()))
-                    ? Share.UNKNOWN
+            return objectsOf(file).stream().anyMatch(location -> damaged.equals(location) || damaged.equals(store.keyOf(location))) ? Share.UNKNOWN
                     : Share.NONE;
         }
         FileStamps stamps = FileStamps.of(file);
@@ -146,10 +146,13 @@ final class Splitting {
                                                 executor)));
     }
 
-    /** Dooms all of a file's rows, but only once a reading of it has failed. */
+    /** Without its delete file, nobody can tell which of a data file's rows stand. */
+private List<String> objectsOf(DataFile file) { return Stream.concat(Stream.of(file.location()), standing.deleteFileOf(file).stream()).toList(); }
+
+/** Dooms all of a file's rows, but only once a reading of it has failed. */
     private CompletableFuture<Found> giveUp(DataFile file) {
         String key = store.keyOf(file.location());
-        return store.fetch(key).handle((_, failure) -> {
+        return store.fetchAll(objectsOf(file).stream().map(store::keyOf).toList()).handle((_, failure) -> {
             if (failure == null) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, key + " is not damaged, so its rows were not given up");

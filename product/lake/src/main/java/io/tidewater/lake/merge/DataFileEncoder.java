@@ -42,7 +42,10 @@ public final class DataFileEncoder {
 
     private static final long LEAST_SORTED_GROUP_ROWS = 16 << 10;
 
-    private final PartitionSpec spec;
+    /** In the name of a file whose rows have been sorted into partitions. If it has none, its rows are of no partition. */
+public static final String PARTED = "-parted";
+
+private final PartitionSpec spec;
     private final String stem;
     private final int schemaId;
     private final List<DataFile> files = new ArrayList<>();
@@ -60,8 +63,10 @@ public final class DataFileEncoder {
 
     /** For rows that are all known to have these partition values, and these stamps, and that will be written in this order or 0. One output must end before the next begins. */
     public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) {
-        return new Output(partition, shape, stamps, orderId);
-    }
+        return new Output(ByteBuffer.wrap(FileDetails.label(spec, partition)), "", shape, stamps, orderId); }
+
+/** The same for a partition that a {@link PartitionSorter} has found, of any spec. The stamps are those of all its partitions. */
+public Output beginPart(ByteBuffer label, FileSchemas.Shape shape, Stamps stamps, int orderId) { return new Output(label, PARTED, shape, stamps, orderId); }
 
     public long heldBytes() {
         return held.stream().mapToLong(upload -> upload.bytes().length).sum();
@@ -91,7 +96,7 @@ public final class DataFileEncoder {
     }
 
     public final class Output {
-        private final List<@Nullable Object> partition;
+        private final ByteBuffer label; private final String mark;
         private final Schema filled;
         private final FileSchemas.Shape written;
         private final Stamps stamps;
@@ -102,8 +107,8 @@ public final class DataFileEncoder {
         private ByteArrayOutputStream bytes = new ByteArrayOutputStream(8 << 10);
         private ParquetWriter writer;
 
-        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) {
-            this.partition = partition;
+        private Output(ByteBuffer label, String mark, FileSchemas.Shape shape, Stamps stamps, int orderId) {
+            this.label = label; this.mark = mark;
             this.orderId = orderId;
             this.stamps = stamps;
             this.filled = shape.filled();
@@ -180,7 +185,7 @@ public final class DataFileEncoder {
                 return;
             }
             String name = new FileStamps(own.oldest(), own.newest(), stored.length)
-                    .named(stem + nextNumber++ + SortMarks.of(orderId));
+                    .named(stem + nextNumber++ + mark + SortMarks.of(orderId));
             Upload upload = CheckedKeys.name(FileSchemas.named(name, schemaId), ".parquet", bytes.toByteArray());
             // Its inputs will be deleted, so it must be seen to open.
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());
@@ -189,7 +194,7 @@ public final class DataFileEncoder {
                     upload.key(),
                     summary.rows(),
                     upload.bytes().length,
-                    FileDetails.encode(ByteBuffer.wrap(FileDetails.label(spec, partition)), summary)));
+                    FileDetails.encode(label, summary)));
         }
 
         /** None of its rows count. */

@@ -1,5 +1,6 @@
 package io.tidewater.lake.merge;
 
+import java.util.function.IntConsumer;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Times;
@@ -56,7 +57,10 @@ final class Partitioner {
             return count == batch.rowCount() ? batch : batch.select(Arrays.copyOf(positions, count));
         }
 
-        private void add(int row) {
+        /** Gives the positions of its rows in their batch. */
+void forEachRow(IntConsumer each) { for (int i = 0; i < count; i++) { each.accept(count == batch.rowCount() ? i : positions[i]); } }
+
+private void add(int row) {
             if (count == positions.length) {
                 positions = Arrays.copyOf(positions, 2 * count);
             }

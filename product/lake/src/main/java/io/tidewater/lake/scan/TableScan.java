@@ -1,5 +1,8 @@
 package io.tidewater.lake.scan;
 
+import io.tidewater.api.time.Futures;
+import io.tidewater.lake.deletes.DeleteIndex;
+import java.util.Optional;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
@@ -52,7 +55,7 @@ public final class TableScan {
     private final Executor decoding;
     private final TableSpecs specs;
     private final List<Manifest> manifests;
-    private final Entries extra;
+    private final DeleteIndex deletes; private final Entries extra;
     private final Schema projection;
     private final @Nullable Filter filter;
     private final long since;
@@ -68,13 +71,13 @@ public final class TableScan {
     private record Placed<T>(T part, long start) {}
 
     /**
-     * @param newRows which of its rows were added after {@code since}; absent if all were
+     * @param shown which of its rows are new enough and not hidden by a delete file; absent if all are
      * @param excerpt present if the scan's reader decodes it
      */
     private record Group(
             OpenFile file,
             RowGroupReader reader,
-            @Nullable BitSet newRows,
+            @Nullable BitSet shown,
             @Nullable Excerpt excerpt) {
         long sizeBytes(Handover.Form form) {
             if (excerpt != null) {
@@ -97,8 +100,7 @@ public final class TableScan {
             LakeStore store,
             Executor decoding,
             TableSpecs specs,
-            List<Manifest> manifests,
-            Entries extra,
+            List<Manifest> manifests, DeleteIndex deletes, Entries extra,
             Schema projection,
             @Nullable Filter filter,
             long since) {
@@ -106,7 +108,7 @@ public final class TableScan {
         this.decoding = decoding;
         this.specs = specs;
         this.manifests = manifests;
-        this.extra = extra;
+        this.deletes = deletes; this.extra = extra;
         this.projection = projection;
         this.filter = filter;
         this.since = since;
@@ -122,7 +124,10 @@ public final class TableScan {
         this.excerpts = new Excerpts(specs, projection, pruner);
     }
 
-    /** The position after the last row. It reads nothing. */
+    /** How many rows a scan without a filter or {@code since} gives. It reads nothing. */
+public long visibleRows() { return storedRows() - deletes.total().rows(); }
+
+/** The position after the last row. It reads nothing. */
     public long storedRows() {
         return listedRows()
                 + extra.withoutStatistics().stream()
@@ -146,7 +151,19 @@ public final class TableScan {
         return since == 0 || FileStamps.of(file).oldest() > since;
     }
 
-    /** Decoded, stamps take a few times their stored size, and then a bit for each row. */
+    /** Which of the file's rows are shown, or nothing if all are. A reader who has earlier rows is also shown markers, or it would keep their keys. */
+private CompletableFuture<Optional<BitSet>> shownIn(OpenFile open) {
+DataFile file = open.file();
+CompletableFuture<Optional<BitSet>> newEnough = isWhollyNew(file) ? Futures.completed(Optional.empty()) : open.fetchStamps().thenApplyAsync(stamps -> Optional.of(stamps.get().after(since)), decoding);
+return deletes.entryOf(file) == null ? newEnough : newEnough.thenCombine(deletes.hiddenIn(file), (added, hidden) -> {
+BitSet rows = hidden.standingAmong(file.recordCount());
+added.ifPresent(rows::and);
+if (since == 0) { rows.andNot(hidden.markers()); }
+return Optional.of(rows);
+});
+}
+
+/** Decoded, stamps take a few times their stored size, and then a bit for each row. */
     private long bytesOfStamps(DataFile file) {
         return isWhollyNew(file)
                 ? 0
@@ -154,11 +171,11 @@ public final class TableScan {
     }
 
     /** @param first the batch's place in its row group */
-    private static RowBatch newAmong(RowBatch batch, @Nullable BitSet newRows, int first) {
-        return newRows == null
+    private static RowBatch shownAmong(RowBatch batch, @Nullable BitSet shown, int first) {
+        return shown == null
                 ? batch
                 : batch.select(
-                        newRows.get(first, first + batch.rowCount()).stream().toArray());
+                        shown.get(first, first + batch.rowCount()).stream().toArray());
     }
 
     private final class Reading {
@@ -189,7 +206,7 @@ public final class TableScan {
                             .iterator(),
                     some -> some);
             var opened = new ReadAhead<>(
-                    files, file -> OpenFile.bytesToOpen(file.part) + bytesOfStamps(file.part), this::open, memory);
+                    files, file -> OpenFile.bytesToOpen(file.part) + bytesOfStamps(file.part) + (deletes.entryOf(file.part) == null ? 0 : file.part.recordCount() / 2), this::open, memory);
             var fetched = new ReadAhead<>(
                     Iterators.flatMap(opened, Supplier::get),
                     group -> group.part.sizeBytes(handover.form()),
@@ -258,54 +275,46 @@ public final class TableScan {
             count(file.part.fileSizeInBytes());
             return OpenFile.open(own, file.part)
                     .thenComposeAsync(
-                            open -> isWhollyNew(file.part)
-                                    ? CompletableFuture.completedFuture(prepare(open, file.start, null))
-                                    : open.fetchStamps()
-                                            .thenApplyAsync(
-                                                    stamps -> prepare(
-                                                            open,
-                                                            file.start,
-                                                            stamps.get().after(since)),
-                                                    decoding),
+                            open -> shownIn(open).thenApply(shown -> prepare(open, file.start, shown.orElse(null))),
                             decoding);
         }
 
         /** A long footer is left for the scan's own thread, which may wait for memory and for the store. */
-        private Supplier<Iterator<Placed<Group>>> prepare(OpenFile file, long start, @Nullable BitSet newRows) {
+        private Supplier<Iterator<Placed<Group>>> prepare(OpenFile file, long start, @Nullable BitSet shown) {
             int length = file.footerLength();
             if (length <= ParquetReader.SHORT_FOOTER_BYTES) {
-                Iterator<Placed<Group>> groups = groupsOf(file, start, newRows);
+                Iterator<Placed<Group>> groups = groupsOf(file, start, shown);
                 return () -> groups;
             }
             return () -> {
                 memory.give(footerBytes);
                 footerBytes = 2L * Math.min(length, ParquetReader.FOOTER_WINDOW_BYTES);
                 memory.take(footerBytes);
-                return groupsOf(file, start, newRows);
+                return groupsOf(file, start, shown);
             };
         }
 
-        private Iterator<Placed<Group>> groupsOf(OpenFile file, long start, @Nullable BitSet newRows) {
+        private Iterator<Placed<Group>> groupsOf(OpenFile file, long start, @Nullable BitSet shown) {
             if (handover.form() != Handover.Form.WHOLE_FILES) {
-                return groupsOf(file, start, newRows, handover.form() != Handover.Form.ROWS);
+                return groupsOf(file, start, shown, handover.form() != Handover.Form.ROWS);
             }
             var handed = new AtomicLong();
-            groupsOf(file, start, newRows, true)
+            groupsOf(file, start, shown, true)
                     .forEachRemaining(
                             group -> handed.addAndGet(group.part.excerpt == null ? 0 : group.part.reader.rowCount()));
             // The first row group stands for its whole file.
             return handed.get() == file.file().recordCount()
-                    ? Iterators.limit(groupsOf(file, start, newRows, true), 1)
-                    : groupsOf(file, start, newRows, false);
+                    ? Iterators.limit(groupsOf(file, start, shown, true), 1)
+                    : groupsOf(file, start, shown, false);
         }
 
         private Iterator<Placed<Group>> groupsOf(
-                OpenFile file, long start, @Nullable BitSet newRows, boolean mayHandOver) {
+                OpenFile file, long start, @Nullable BitSet shown, boolean mayHandOver) {
             var at = new AtomicLong();
             return Iterators.flatMap(file.parseFooter().prunedRowGroups(needed), group -> {
                 long first = at.getAndAdd(group.rowCount());
-                BitSet own = newRows == null ? null : newRows.get((int) first, at.intValue());
-                boolean whollyNew = own == null || own.cardinality() == group.rowCount();
+                BitSet own = shown == null ? null : shown.get((int) first, at.intValue());
+                boolean whollyShown = own == null || own.cardinality() == group.rowCount();
                 return wanted(
                         List.of(group),
                         start + first,
@@ -314,8 +323,8 @@ public final class TableScan {
                         reader -> new Group(
                                 file,
                                 reader,
-                                whollyNew ? null : own,
-                                mayHandOver && whollyNew ? excerpts.of(reader) : null));
+                                whollyShown ? null : own,
+                                mayHandOver && whollyShown ? excerpts.of(reader) : null));
             });
         }
 
@@ -356,7 +365,7 @@ public final class TableScan {
                 return Collections.emptyIterator();
             }
             return Iterators.map(Projections.inSlices(stored.slice(skipped, count), needed), slice -> {
-                RowBatch rows = newAmong(slice, group.part.newRows, (int) (end.get() - group.start));
+                RowBatch rows = shownAmong(slice, group.part.shown, (int) (end.get() - group.start));
                 return new Rows(
                         (filter == null ? rows : filter.apply(rows)).project(projection),
                         end.addAndGet(slice.rowCount()));

@@ -93,10 +93,10 @@ final class Copier {
                                     return held.bytes;
                                 }))
                 .thenCompose(outline -> LakeStore.inTurns(
-                                outline.files(), file -> copyFile(file.key(), file.sizeBytes(), batch))
+                                outline.allFiles(), file -> copyFile(file.key(), file.sizeBytes(), batch))
                         .thenApply(files -> new Stock.Base(
                                 outline.files().stream()
-                                        .mapToLong(BaseCopier.File::rows)
+                                        .mapToLong(BaseCopier.File::visibleRows)
                                         .sum(),
                                 Stream.concat(listings.stream(), files.stream()).toList())));
     }

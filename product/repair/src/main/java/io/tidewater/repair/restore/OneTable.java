@@ -1,5 +1,7 @@
 package io.tidewater.repair.restore;
 
+import io.tidewater.lake.maintenance.ChosenRows;
+import java.util.BitSet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Projections;
@@ -90,26 +92,43 @@ public final class OneTable {
         return image;
     }
 
-    /** Every row, in the current schema. The unmerged come first, since a running cluster soon deletes their packs. */
+    /**
+     * Every row, in the current schema. The unmerged are fetched first, since a running cluster soon deletes their packs. A table with a
+     * primary key gives its base table's standing rows and markers, and then all later rows in the order of its log (rule K2).
+     */
     public void forEachBatch(Consumer<RowBatch> take) {
         TableDefinition table = image.definition();
+        var last = new ArrayList<Runnable>();
         for (TabletImage tablet : image.tablets()) {
             for (Generation generation : tablet.generations()) {
                 List<CheckedRange> ranges = Futures.await(LakeStore.inTurns(generation.packed(), this::fetch));
-                UnmergedRows.batches(table, generation, ranges, shop.lake().blocks())
-                        .forEachRemaining(take);
+                Runnable give = () -> UnmergedRows.batches(table, generation, ranges, shop.lake().blocks()).forEachRemaining(take);
+                if (table.primaryKey() == null) {
+                    give.run();
+                } else {
+                    last.add(give);
+                }
             }
         }
         for (List<BaseCopier.File> files : inHandfuls(dataFiles())) {
-            List<byte[]> contents =
-                    Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
+            CompletableFuture<List<Optional<BitSet>>> standing = LakeStore.inTurns(files, this::fetchStanding);
+            List<byte[]> contents = Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
             for (int i = 0; i < files.size(); i++) {
+                var chosen = new ChosenRows(Futures.await(standing).get(i).orElse(null));
                 ParquetReader.ofDataFile(files.get(i).key(), files.get(i).rows(), contents.get(i))
                         .batches(table.schema(), contents.get(i))
-                        .forEachRemaining(stored ->
-                                Projections.inSlices(stored, table.schema()).forEachRemaining(take));
+                        .forEachRemaining(stored -> Projections.inSlices(chosen.among(stored), table.schema()).forEachRemaining(take));
             }
         }
+        last.forEach(Runnable::run);
+    }
+
+    /** Nothing if all of the file's rows stand. */
+    private CompletableFuture<Optional<BitSet>> fetchStanding(BaseCopier.File file) {
+        BaseCopier.File deletes = file.deletes();
+        return deletes == null
+                ? Futures.completed(Optional.empty())
+                : batch.fetchChecked(deletes.key(), shop).thenApply(bytes -> Optional.of(shop.bases().standingIn(file, bytes)));
     }
 
     private List<BaseCopier.File> dataFiles() {

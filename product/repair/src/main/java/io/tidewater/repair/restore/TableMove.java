@@ -149,7 +149,7 @@ final class TableMove implements BaseCopier.Target {
         return shop.bases()
                 .outline(versions.next(), this::fetch)
                 .thenApply(outline -> Optional.of(outline)
-                        .filter(_ -> outline.files().stream()
+                        .filter(_ -> outline.allFiles().stream()
                                 .map(BaseCopier.File::key)
                                 .allMatch(key -> listed.contains(key) || !key.startsWith(TableFolders.ALL))))
                 .exceptionally(failure -> {
@@ -244,9 +244,9 @@ final class TableMove implements BaseCopier.Target {
     public CompletableFuture<Boolean> copy(BaseCopier.File file) {
         return copyFile(file.key(), file.sizeBytes()).handle((_, failure) -> {
             if (failure == null) {
-                baseRows.add(file.rows());
+                baseRows.add(file.visibleRows());
             } else {
-                doWithout(file.rows(), failure);
+                doWithout(file.visibleRows(), failure);
             }
             return failure == null;
         });

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.lake;
 
+import java.util.BitSet;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -72,7 +73,9 @@ public final class ToyCopier implements BaseCopier {
         // The simulated store damages nothing.
     }
 
-    @Override
+    @Override public BitSet standingIn(File data, byte[] deleteFile) { throw new UnsupportedOperationException("a toy table has no delete files"); }
+
+@Override
     public boolean isVersion(String key) {
         return key.endsWith(ToyLake.METADATA_SUFFIX);
     }

@@ -351,7 +351,7 @@ public final class ToyLake implements Lake {
 
     @Override
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
         return load(base)
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(

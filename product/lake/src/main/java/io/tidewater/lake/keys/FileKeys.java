@@ -1,0 +1,89 @@
+package io.tidewater.lake.keys;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Column;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.table.PrimaryKey;
+import java.util.BitSet;
+import java.util.Iterator;
+/**
+ * The keys of one data file, in the order of its rows. They follow from that immutable file alone (rule K7), so they never go stale.
+ * Nobody may change them once they are filled.
+ *
+ * @param low each key's identity, or one half of it if keys are {@linkplain KeyHasher hashed}
+ * @param high the other half. Empty unless keys are hashed
+ * @param versions empty unless the table has a version column
+ * @param deletes the rows in which {@code _delete} is true
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
+
+    /** With room for so many rows. */
+    static FileKeys blank(KeyColumns columns, long rows) {
+        int count = Math.toIntExact(rows);
+        return new FileKeys(new long[count], new long[columns.isHashed() ? count : 0], new long[columns.hasVersions() ? count : 0], new BitSet());
+    }
+
+    /**
+     * Takes the keys of some stored rows, and returns the index after the last.
+     *
+     * @param first the index in the file of the first of them
+     */
+    int fill(KeyColumns columns, Iterator<RowBatch> batches, int first) {
+        PrimaryKey key = columns.key();
+        var hasher = new KeyHasher();
+        int at = first;
+        while (batches.hasNext()) {
+            RowBatch batch = batches.next();
+            Column[] parts = key.fieldIds().stream().map(id -> columnOf(batch, id)).toArray(Column[]::new);
+            if (columns.isHashed()) {
+                hasher.hash(columns.ofKey(), parts, low, high, at);
+            } else {
+                copy(parts[0], low, at);
+            }
+            if (key.versionFieldId() != null) {
+                copy(columnOf(batch, key.versionFieldId()), versions, at);
+            }
+            if (key.deleteFieldId() != null) {
+                boolean[] flags = ((Column.Booleans) columnOf(batch, key.deleteFieldId())).values();
+                for (int row = 0; row < flags.length; row++) {
+                    if (flags[row]) {
+                        deletes.set(at + row);
+                    }
+                }
+            }
+            at += batch.rowCount();
+        }
+        return at;
+    }
+
+    int rows() {
+        return low.length;
+    }
+
+    int heapBytes() {
+        return (int) Math.min(Integer.MAX_VALUE, 300 + Long.BYTES * ((long) low.length + high.length + versions.length) + deletes.size() / Byte.SIZE);
+    }
+
+    /** A file keeps the names and types that its columns had when it was written. */
+    private static Column columnOf(RowBatch batch, int fieldId) {
+        for (int i = 0; i < batch.schema().size(); i++) {
+            if (batch.schema().field(i).id() == fieldId) {
+                return batch.column(i);
+            }
+        }
+        throw new TidewaterException(ErrorCode.CORRUPT, "a data file lacks column " + fieldId + ", which its table's key needs");
+    }
+
+    private static void copy(Column numbers, long[] into, int at) {
+        if (numbers instanceof Column.Longs longs) {
+            System.arraycopy(longs.values(), 0, into, at, longs.size());
+        } else {
+            int[] ints = ((Column.Ints) numbers).values();
+            for (int row = 0; row < ints.length; row++) {
+                into[at + row] = ints[row];
+            }
+        }
+    }
+}
