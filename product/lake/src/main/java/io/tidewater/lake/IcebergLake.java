@@ -1,9 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.core.memory.Budget;
-import io.tidewater.core.memory.MemoryPool;
-import io.tidewater.core.memory.MemoryUse;
-import io.tidewater.lake.keys.PrimaryKeys;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -11,6 +7,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Levels;
+import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
@@ -35,6 +32,7 @@ import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.keys.PrimaryKeys;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.maintenance.Sifter;
 import io.tidewater.lake.maintenance.VersionCounter;
@@ -75,7 +73,8 @@ public final class IcebergLake implements Lake {
     private final Commit.Factory commits;
     private final History history;
     private final WholeHistory wholeHistory;
-     private final PrimaryKeys primaryKeys; private final Rewriter rewriter;
+    private final PrimaryKeys primaryKeys;
+    private final Rewriter rewriter;
     private final Sifter sifter;
     private final Committer committer;
     private final VersionCounter counter;
@@ -108,11 +107,17 @@ public final class IcebergLake implements Lake {
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.primaryKeys = new PrimaryKeys(store, manifests, specs, versions, decoding, cacheBytes);
-this.rewriter = new Rewriter(store, manifests, history, primaryKeys, maintenance);
+        this.rewriter = new Rewriter(store, manifests, history, primaryKeys, maintenance);
         this.sifter = new Sifter(store, manifests, history, primaryKeys, removals);
         this.counter = new VersionCounter(store, manifests, removals);
         this.committer = new Committer(
-                commits, manifests, history, new Rewriter(store, manifests, history, primaryKeys, decoding), sifter, primaryKeys, decoding);
+                commits,
+                manifests,
+                history,
+                new Rewriter(store, manifests, history, primaryKeys, decoding),
+                sifter,
+                primaryKeys,
+                decoding);
     }
 
     /** For a command. It reads each version once, so a cache would only take memory. */
@@ -127,9 +132,11 @@ this.rewriter = new Rewriter(store, manifests, history, primaryKeys, maintenance
     }
 
     /** Has the commits of tables with a primary key count their memory in this pool. */
-public void resolveKeysIn(MemoryPool pool) { primaryKeys.leaseFrom(pool); }
+    public void resolveKeysIn(MemoryPool pool) {
+        primaryKeys.leaseFrom(pool);
+    }
 
-/** Has scans read files from memory for a moment after they are made. */
+    /** Has scans read files from memory for a moment after they are made. */
     public void holdRecentFiles(long maxBytes) {
         recent = new RecentFiles(maxBytes);
     }
@@ -152,7 +159,8 @@ public void resolveKeysIn(MemoryPool pool) { primaryKeys.leaseFrom(pool); }
 
             @Override
             public Encoded next() {
-                Encoded step = joiner.next(); primaryKeys.handOver(table, step);
+                Encoded step = joiner.next();
+                primaryKeys.handOver(table, step);
                 step.uploads().forEach(recent::add);
                 return step;
             }
@@ -206,7 +214,8 @@ public void resolveKeysIn(MemoryPool pool) { primaryKeys.leaseFrom(pool); }
             TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
         return versions.fetch(base)
                 .thenComposeAsync(
-                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, surelyMillis, sink),
+                        contents -> rewriter.rewrite(
+                                table, specs.of(table), contents, keyPrefix, nowMillis, surelyMillis, sink),
                         executor);
     }
 
@@ -215,7 +224,12 @@ public void resolveKeysIn(MemoryPool pool) { primaryKeys.leaseFrom(pool); }
         return versions.fetchJson(base.metadataKey())
                 .thenApplyAsync(
                         json -> {
-                            Summary summary = Summary.of(Metadata.parse(base.metadataKey(), json).currentSnapshot()); return new Totals(summary.visibleRows(), summary.total().bytes(), summary.total().files());
+                            Summary summary = Summary.of(
+                                    Metadata.parse(base.metadataKey(), json).currentSnapshot());
+                            return new Totals(
+                                    summary.visibleRows(),
+                                    summary.total().bytes(),
+                                    summary.total().files());
                         },
                         executor);
     }
@@ -290,7 +304,11 @@ public void resolveKeysIn(MemoryPool pool) { primaryKeys.leaseFrom(pool); }
                             files -> files.forEach(file -> keys.add(store.keyOf(file.location()))), maintenance);
         }
         contents.deletes().forEach(manifest -> keys.add(store.keyOf(manifest.path())));
-return listed.thenCompose(_ -> primaryKeys.deletesOf(contents.deletes())).thenApply(deletes -> { deletes.byDataFile().values().forEach(entry -> keys.add(store.keyOf(entry.location()))); return keys; });
+        return listed.thenCompose(_ -> primaryKeys.deletesOf(contents.deletes()))
+                .thenApply(deletes -> {
+                    deletes.byDataFile().values().forEach(entry -> keys.add(store.keyOf(entry.location())));
+                    return keys;
+                });
     }
 
     @Override
@@ -326,9 +344,9 @@ return listed.thenCompose(_ -> primaryKeys.deletesOf(contents.deletes())).thenAp
     }
 
     /**
- * The same, of the rows that commits after the sequence {@code since} added. In a table with a primary key, those are the rows that still
- * stand, and unless {@code since} is 0 its markers are among them.
- */
+     * The same, of the rows that commits after the sequence {@code since} added. In a table with a primary key, those are the rows that still
+     * stand, and unless {@code since} is 0 its markers are among them.
+     */
     public TableScan scan(
             TableDefinition table,
             BaseTable base,
@@ -337,19 +355,18 @@ return listed.thenCompose(_ -> primaryKeys.deletesOf(contents.deletes())).thenAp
             @Nullable Filter filter,
             long since) {
         TableSpecs known = specs.of(table);
-Contents contents = base.manifestListKey() == null ? null : Futures.await(versions.fetch(base));
-return new TableScan(
+        Contents contents = base.manifestListKey() == null ? null : Futures.await(versions.fetch(base));
+        return new TableScan(
                 store.through(recent),
                 decoding,
                 known,
-                contents == null ? List.of() : contents.manifests(), Futures.await(primaryKeys.deletesOf(contents == null ? List.of() : contents.deletes())),
+                contents == null ? List.of() : contents.manifests(),
+                Futures.await(primaryKeys.deletesOf(contents == null ? List.of() : contents.deletes())),
                 manifests.describe(known, extra),
                 projection,
                 filter,
                 since);
     }
-
-    
 
     /** Checks every object that this version reaches, and its record of generations. It blocks. */
     public Audit audit(String metadataKey) {

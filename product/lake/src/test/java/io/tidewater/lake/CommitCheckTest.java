@@ -148,7 +148,8 @@ class CommitCheckTest {
                 round.removed(),
                 round.added(),
                 round.replacedKeys(),
-                round.history(), round.moves(),
+                round.history(),
+                round.moves(),
                 round.more());
     }
 

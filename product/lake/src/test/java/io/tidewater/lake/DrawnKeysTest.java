@@ -1,5 +1,7 @@
 package io.tidewater.lake;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
@@ -11,8 +13,10 @@ import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
+import io.tidewater.lake.KeyedModel.Standing;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.keys.KeyHistory;
 import io.tidewater.lake.maintenance.PreparedRewrite;
@@ -33,10 +37,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expressions;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tidewater.core.port.Lake.Rewrite;
-import io.tidewater.lake.KeyedModel.Standing;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -49,7 +49,8 @@ class DrawnKeysTest {
     private static final int STEPS = 70;
     private static final int KEYS = 400;
     private static final Duration KEEP_DELETES = Duration.ofHours(3);
-    private static final List<List<String>> KEY_SHAPES = List.of(List.of("n"), List.of("name"), List.of("amount", "u", "n"));
+    private static final List<List<String>> KEY_SHAPES =
+            List.of(List.of("n"), List.of("name"), List.of("amount", "u", "n"));
 
     /** A follower's copy, and how many standing rows had been forgotten when it was taken. */
     private record Copy(long stamp, Map<List<String>, Map<Integer, String>> rows, int forgotten) {}
@@ -72,7 +73,10 @@ class DrawnKeysTest {
     void everyReaderAgreesWithAPlainMap(int seed) {
         random = new Random(seed);
         var key = new PrimaryKey.ByName(KEY_SHAPES.get(seed / 3 % 3), seed % 3 == 1 ? "version" : null, seed % 3 == 2);
-        table = TestTable.keyed("n int, name string, amount decimal(9,2), u uuid, version int, part int, text string", key, seed % 2 == 0 ? List.of() : List.of("part"));
+        table = TestTable.keyed(
+                "n int, name string, amount decimal(9,2), u uuid, version int, part int, text string",
+                key,
+                seed % 2 == 0 ? List.of() : List.of("part"));
         table.keepHistoryFor(Duration.ofHours(1));
         if (!key.keepFirst()) {
             table.change(new DefinitionChange.KeepDeletes(KEEP_DELETES.toMillis()));
@@ -84,7 +88,9 @@ class DrawnKeysTest {
         for (int step = 0; step < STEPS; step++) {
             table.advance(Duration.ofMinutes(random.nextInt(30)));
             act(step);
-            assertThat(model.byKey(KeyedModel.rowsOf(table.scan(table.schema(), null)))).as("step %d", step).isEqualTo(model.visible());
+            assertThat(model.byKey(KeyedModel.rowsOf(table.scan(table.schema(), null))))
+                    .as("step %d", step)
+                    .isEqualTo(model.visible());
             follow();
             if (step % 10 == 9) {
                 assertOtherReadersAgree();
@@ -97,9 +103,12 @@ class DrawnKeysTest {
         table.maintain();
         learnOfExpiredMarkers();
         assertOtherReadersAgree();
-        assertThat(Futures.await(table.lake.keysOf(table.base))).as("the objects that are not deleted").hasSameElementsAs(table.store.objects.keySet());
+        assertThat(Futures.await(table.lake.keysOf(table.base)))
+                .as("the objects that are not deleted")
+                .hasSameElementsAs(table.store.objects.keySet());
         Summary summary = new Summary(table.summary());
-        assertThat(3 * summary.hidden().superseded()).isLessThan(Math.max(1, summary.total().rows()));
+        assertThat(3 * summary.hidden().superseded())
+                .isLessThan(Math.max(1, summary.total().rows()));
     }
 
     private void act(int step) {
@@ -112,9 +121,13 @@ class DrawnKeysTest {
             case 3, 4 -> finishRound();
             case 5 -> removeByFilter();
             case 6 -> changeColumns();
-            case 7 -> table.change(random.nextBoolean()
-                    ? new DefinitionChange.SortBy(pick(List.of(List.of(), List.of("text desc"), List.of("part", "version"))))
-                    : new DefinitionChange.PartitionBy(pick(List.of(List.of(), List.of("part"), List.of("bucket(3, version)")))));
+            case 7 ->
+                table.change(
+                        random.nextBoolean()
+                                ? new DefinitionChange.SortBy(
+                                        pick(List.of(List.of(), List.of("text desc"), List.of("part", "version"))))
+                                : new DefinitionChange.PartitionBy(
+                                        pick(List.of(List.of(), List.of("part"), List.of("bucket(3, version)")))));
             case 8 -> {
                 round = abandoned(round);
                 table.changeOwner();
@@ -133,13 +146,18 @@ class DrawnKeysTest {
 
     private Rewrite abandoned(Rewrite unfinished) {
         if (unfinished instanceof PreparedRewrite prepared) {
-            Stream.concat(prepared.stored().stream(), prepared.wasted().stream()).forEach(table.store.objects::remove);
+            Stream.concat(prepared.stored().stream(), prepared.wasted().stream())
+                    .forEach(table.store.objects::remove);
         }
         return null;
     }
 
     private void appendSome() {
-        append(Stream.generate(() -> draw(1 + random.nextInt(pick(List.of(5, 100, 400))), true)).limit(1 + random.nextInt(3)).toList(), random.nextInt(4) == 0);
+        append(
+                Stream.generate(() -> draw(1 + random.nextInt(pick(List.of(5, 100, 400))), true))
+                        .limit(1 + random.nextInt(3))
+                        .toList(),
+                random.nextInt(4) == 0);
     }
 
     /** Only a file of 16 MiB gets partitions. */
@@ -160,7 +178,11 @@ class DrawnKeysTest {
         append(List.of(builder.build()), false);
         for (int rounds = 0; rounds < 4; rounds++) {
             round = table.startRewrite();
-            append(List.of(RowBatch.builder(table.schema()).addRow(rowFor(KEYS + rounds)).build()), false);
+            append(
+                    List.of(RowBatch.builder(table.schema())
+                            .addRow(rowFor(KEYS + rounds))
+                            .build()),
+                    false);
             finishRound();
         }
         assertThat(table.stock().files()).anyMatch(file -> file.partition().size() > 0);
@@ -176,7 +198,10 @@ class DrawnKeysTest {
                     .<Supplier<CompletableFuture<List<DataFile>>>>map(files -> () -> Futures.completed(files))
                     .toList()));
         } else if (random.nextBoolean()) {
-            table.appendBlocks(batches.stream().flatMap(batch -> (random.nextBoolean() ? table.packed(batch) : List.of(table.logged(batch))).stream()).toList());
+            table.appendBlocks(batches.stream()
+                    .flatMap(batch ->
+                            (random.nextBoolean() ? table.packed(batch) : List.of(table.logged(batch))).stream())
+                    .toList());
         } else {
             table.commit(batches.stream().map(batch -> table.merge(0, 1, batch)).toArray(Merge[]::new));
         }
@@ -185,7 +210,12 @@ class DrawnKeysTest {
 
     private RowBatch draw(int rows, boolean withDeletes) {
         // Some writers have not heard of the latest columns.
-        var builder = RowBatch.builder(table.definition.schemas().get(random.nextInt(4) == 0 ? random.nextInt(table.definition.schemaId() + 1) : table.definition.schemaId()));
+        var builder = RowBatch.builder(table.definition
+                .schemas()
+                .get(
+                        random.nextInt(4) == 0
+                                ? random.nextInt(table.definition.schemaId() + 1)
+                                : table.definition.schemaId()));
         int span = pick(List.of(10, KEYS));
         int first = random.nextInt(KEYS - span + 1);
         for (int i = 0; i < rows; i++) {
@@ -194,7 +224,9 @@ class DrawnKeysTest {
                 row.put("_delete", random.nextInt(5) > 0);
                 row.keySet().removeAll(List.of("part", "text"));
             }
-            builder.schema().names().stream().filter(name -> name.startsWith("added")).forEach(name -> row.put(name, random.nextInt(9)));
+            builder.schema().names().stream()
+                    .filter(name -> name.startsWith("added"))
+                    .forEach(name -> row.put(name, random.nextInt(9)));
             builder.addRow(row);
         }
         return builder.build();
@@ -214,14 +246,16 @@ class DrawnKeysTest {
 
     private void changeColumns() {
         Schema schema = table.schema();
-        Optional<String> droppable = schema.names().stream().filter(name -> name.startsWith("added")).findFirst();
+        Optional<String> droppable =
+                schema.names().stream().filter(name -> name.startsWith("added")).findFirst();
         switch (random.nextInt(3)) {
             case 0 -> table.alter(schema.addColumn("added" + added++, Type.INT));
-            case 1 -> droppable.ifPresent(name -> {
-                int id = schema.field(name).id();
-                table.change(new DefinitionChange.DropColumn(name));
-                model.standing.values().forEach(row -> row.row().remove(id));
-            });
+            case 1 ->
+                droppable.ifPresent(name -> {
+                    int id = schema.field(name).id();
+                    table.change(new DefinitionChange.DropColumn(name));
+                    model.standing.values().forEach(row -> row.row().remove(id));
+                });
             default -> {
                 String name = pick(List.of("n", "version", "part", "amount"));
                 Type wider = name.equals("amount") ? Type.decimal(30, 2) : Type.LONG;
@@ -276,13 +310,19 @@ class DrawnKeysTest {
         if (whileAppending) {
             appendSome();
         }
-        long removed = (first.changesFiles() ? table.change(new TableChange.Remove(first, null)) : 0) + table.sift(removal, true);
+        long removed = (first.changesFiles() ? table.change(new TableChange.Remove(first, null)) : 0)
+                + table.sift(removal, true);
 
-        List<Standing> doomed = model.standing.values().stream().filter(row -> row.stamp() <= through && matches.test(row.row())).toList();
-        doomed.forEach(row -> forgotten.add(model.standing.remove(model.keyOf(row.row())).row()));
-        assertThat(removed).isEqualTo(doomed.stream().filter(row -> !row.isMarker()).count());
+        List<Standing> doomed = model.standing.values().stream()
+                .filter(row -> row.stamp() <= through && matches.test(row.row()))
+                .toList();
+        doomed.forEach(row ->
+                forgotten.add(model.standing.remove(model.keyOf(row.row())).row()));
+        assertThat(removed)
+                .isEqualTo(doomed.stream().filter(row -> !row.isMarker()).count());
         // Superseded copies are erased too.
-        assertThat(table.startSifting(Removal.of(filter, filter, through), true).changesFiles()).isFalse();
+        assertThat(table.startSifting(Removal.of(filter, filter, through), true).changesFiles())
+                .isFalse();
     }
 
     /** A copy that applies the changes equals the table, but for rows that a filter removed. The scan may fail only if something was forgotten. */
@@ -295,26 +335,40 @@ class DrawnKeysTest {
             return;
         }
         var changes = changesSince(copy.stamp);
-        assertThat(changes).containsOnlyKeys(model.standing.entrySet().stream().filter(entry -> entry.getValue().stamp() > copy.stamp).map(Map.Entry::getKey).toList());
+        assertThat(changes)
+                .containsOnlyKeys(model.standing.entrySet().stream()
+                        .filter(entry -> entry.getValue().stamp() > copy.stamp)
+                        .map(Map.Entry::getKey)
+                        .toList());
         var rows = new HashMap<>(copy.rows);
         changes.forEach((id, row) -> rows.compute(id, (_, _) -> model.isMarker(row) ? null : row));
-        rows.entrySet().removeIf(entry -> !model.standing.containsKey(entry.getKey()) && forgotten.stream().anyMatch(row -> row == entry.getValue()));
+        rows.entrySet()
+                .removeIf(entry -> !model.standing.containsKey(entry.getKey())
+                        && forgotten.stream().anyMatch(row -> row == entry.getValue()));
         assertThat(rows).isEqualTo(model.visible());
     }
 
     private Map<List<String>, Map<Integer, String>> changesSince(long stamp) {
-        return model.byKey(KeyedModel.rowsOf(TestTable.read(table.lake.scan(table.definition, table.base, List.of(), table.schema(), null, stamp), 0)));
+        return model.byKey(KeyedModel.rowsOf(TestTable.read(
+                table.lake.scan(table.definition, table.base, List.of(), table.schema(), null, stamp), 0)));
     }
 
     private void assertOtherReadersAgree() {
         var expected = model.visible();
         StockReader stock = table.stock();
-        assertThat(model.byKey(stock.recordsAt(table.base.snapshotId()).stream().map(record -> KeyedModel.rowOf(table.schema(), record::get)).toList())).isEqualTo(expected);
-        long inPart = expected.values().stream().filter(row -> "2".equals(row.get(6))).count();
+        assertThat(model.byKey(stock.recordsAt(table.base.snapshotId()).stream()
+                        .map(record -> KeyedModel.rowOf(table.schema(), record::get))
+                        .toList()))
+                .isEqualTo(expected);
+        long inPart =
+                expected.values().stream().filter(row -> "2".equals(row.get(6))).count();
         assertThat(stock.rows(Expressions.equal("part", 2))).hasSize((int) inPart);
         assertThat(table.rows("part = 2")).hasSize((int) inPart);
         assertThat(Futures.await(table.lake.totalsOf(table.base)).rows()).isEqualTo(expected.size());
-        assertThat(table.lake.scan(table.definition, table.base, List.of(), table.schema(), null).visibleRows()).isEqualTo(expected.size());
+        assertThat(table.lake
+                        .scan(table.definition, table.base, List.of(), table.schema(), null)
+                        .visibleRows())
+                .isEqualTo(expected.size());
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
     }
 

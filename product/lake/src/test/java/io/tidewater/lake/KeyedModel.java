@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+
 /** A table with a primary key as a plain map. A row is its columns by field id, without the null ones, so no change of columns moves it. */
 final class KeyedModel {
 

@@ -87,7 +87,8 @@ class ManyPartitionsTest {
                 round.removed(),
                 round.added(),
                 round.replacedKeys(),
-                round.history(), round.moves(),
+                round.history(),
+                round.moves(),
                 round.more());
     }
 

@@ -1,10 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.api.table.PrimaryKey;
-import io.tidewater.core.port.BaseCopier;
-import io.tidewater.lake.copy.IcebergCopier;
-import io.tidewater.store.MissingObjectException;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.filter.Filter;
@@ -15,10 +10,12 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Levels;
+import io.tidewater.core.port.BaseCopier;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Effort;
@@ -27,6 +24,7 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
+import io.tidewater.lake.copy.IcebergCopier;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.history.ReaderLibrary;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -38,6 +36,7 @@ import io.tidewater.lake.scan.Allowance;
 import io.tidewater.lake.scan.Handover;
 import io.tidewater.lake.scan.Piece;
 import io.tidewater.lake.scan.TableScan;
+import io.tidewater.store.MissingObjectException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -49,6 +48,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 
@@ -75,14 +75,25 @@ final class TestTable {
         this(Schema.parse(columns), partitionBy);
     }
 
-    TestTable(Schema schema, String... partitionBy) { this(definitionOf(schema, 4, List.of(partitionBy))); }
+    TestTable(Schema schema, String... partitionBy) {
+        this(definitionOf(schema, 4, List.of(partitionBy)));
+    }
 
-static TestTable keyed(String columns, PrimaryKey.ByName key, List<String> partitionBy) { return new TestTable(definitionOf(Schema.parse(columns), 1, partitionBy).keyedBy(key)); }
+    static TestTable keyed(String columns, PrimaryKey.ByName key, List<String> partitionBy) {
+        return new TestTable(definitionOf(Schema.parse(columns), 1, partitionBy).keyedBy(key));
+    }
 
-private static TableDefinition definitionOf(Schema schema, int tablets, List<String> partitionBy) {
-return new TableDefinition(TableName.parse("web.clicks"), "5f0c2a52-7d1e-4c3b-9a57-0e6f1b8d4c21", tablets, List.of(schema), partitionBy); }
+    private static TableDefinition definitionOf(Schema schema, int tablets, List<String> partitionBy) {
+        return new TableDefinition(
+                TableName.parse("web.clicks"),
+                "5f0c2a52-7d1e-4c3b-9a57-0e6f1b8d4c21",
+                tablets,
+                List.of(schema),
+                partitionBy);
+    }
 
-private TestTable(TableDefinition first) { definition = first;
+    private TestTable(TableDefinition first) {
+        definition = first;
         changeOwner();
         publish(Futures.await(lake.create(definition, nextPrefix(), nowMillis)));
     }
@@ -196,7 +207,8 @@ private TestTable(TableDefinition first) { definition = first;
     }
 
     void finish(Rewrite rewrite) {
-        upload(rewrite.uploads()); publish(Futures.await(begin(new TableChange.Replace(rewrite))));
+        upload(rewrite.uploads());
+        publish(Futures.await(begin(new TableChange.Replace(rewrite))));
         rewrittenRows += Long.parseLong(summary().getOrDefault("deleted-records", "0"));
     }
 
@@ -226,31 +238,53 @@ private TestTable(TableDefinition first) { definition = first;
         return sift(Removal.of(Filter.parse(where, schema())), true);
     }
 
-    Metadata metadata() { return Metadata.parse(base.metadataKey(), store.objects.get(base.metadataKey())); }
+    Metadata metadata() {
+        return Metadata.parse(base.metadataKey(), store.objects.get(base.metadataKey()));
+    }
 
-Map<String, String> summary() { return Summary.of(metadata().currentSnapshot()).entries(); }
+    Map<String, String> summary() {
+        return Summary.of(metadata().currentSnapshot()).entries();
+    }
 
-/** Moves the current version to other keys, as a restore does, and deletes all that was stored before. Returns the rows that it did without. */
-long restore() {
-var source = new HashMap<>(store.objects);
-store.objects.clear();
-String prefix = nextPrefix();
-var lostRows = new AtomicLong();
-BaseCopier.Origin origin = key -> source.containsKey(key) ? Futures.completed(source.get(key)) : Futures.failed(new MissingObjectException(key, key));
-base = Futures.await(new IcebergCopier(Runnable::run).relocate(base, origin, definition, new BaseCopier.Target() {
-@Override public String keyFor(String originalKey) { return prefix + originalKey.substring(originalKey.lastIndexOf('/') + 1); }
+    /** Moves the current version to other keys, as a restore does, and deletes all that was stored before. Returns the rows that it did without. */
+    long restore() {
+        var source = new HashMap<>(store.objects);
+        store.objects.clear();
+        String prefix = nextPrefix();
+        var lostRows = new AtomicLong();
+        BaseCopier.Origin origin = key -> source.containsKey(key)
+                ? Futures.completed(source.get(key))
+                : Futures.failed(new MissingObjectException(key, key));
+        base = Futures.await(new IcebergCopier(Runnable::run)
+                .relocate(base, origin, definition, new BaseCopier.Target() {
+                    @Override
+                    public String keyFor(String originalKey) {
+                        return prefix + originalKey.substring(originalKey.lastIndexOf('/') + 1);
+                    }
 
-@Override public String locationOf(String key) { return store.locationOf(key); }
+                    @Override
+                    public String locationOf(String key) {
+                        return store.locationOf(key);
+                    }
 
-@Override public CompletableFuture<Void> store(String key, byte[] bytes) { return upload(List.of(new Upload(key, bytes))); }
+                    @Override
+                    public CompletableFuture<Void> store(String key, byte[] bytes) {
+                        return upload(List.of(new Upload(key, bytes)));
+                    }
 
-@Override public CompletableFuture<Boolean> copy(BaseCopier.File file) { return store(keyFor(file.key()), source.get(file.key())).thenApply(_ -> true); }
+                    @Override
+                    public CompletableFuture<Boolean> copy(BaseCopier.File file) {
+                        return store(keyFor(file.key()), source.get(file.key())).thenApply(_ -> true);
+                    }
 
-@Override public void doWithout(long rows, Throwable failure) { lostRows.addAndGet(rows); }
-}));
-changeOwner();
-return lostRows.get();
-}
+                    @Override
+                    public void doWithout(long rows, Throwable failure) {
+                        lostRows.addAndGet(rows);
+                    }
+                }));
+        changeOwner();
+        return lostRows.get();
+    }
 
     void maintain() {
         while (base.wantsMaintenance()) {

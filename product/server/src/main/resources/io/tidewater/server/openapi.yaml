@@ -1718,6 +1718,7 @@ components:
         base_only: {type: boolean}
         since: {type: string, description: "An earlier receipt's position, or start. It needs a pinned name."}
         include_replacements: {type: boolean, description: Lets since give rows that have replaced others.}
+        changes: {type: boolean, description: Reserved. A scan that sets it is refused.}
         format: {enum: [jsonl, csv, arrow, files, native, arrow_frames]}
     NewTable:
       type: object

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param format absent for the server's default
  * @param since an earlier receipt's position, which leaves out that receipt's rows. Only a receipt is scanned with it
  * @param includeReplacements lets {@code since} give rows that have taken the place of others, where it would fail
+ * @param changes lets {@code since} read a table with a primary key. It gives one row for each key that has changed, in which {@code
+ *     _delete} is true if the key has gone
  */
 public record ScanRequest(
         @Nullable List<String> columns,
@@ -27,7 +29,8 @@ public record ScanRequest(
         boolean baseOnly,
         @Nullable Format format,
         @Nullable String since,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeReplacements) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeReplacements,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean changes) {
     /** How rows come back. */
     public enum Format {
         /** Frames, with batches in the native encoding. */
@@ -59,7 +62,7 @@ public record ScanRequest(
             boolean count,
             boolean baseOnly,
             @Nullable Format format) {
-        this(columns, where, limit, count, baseOnly, format, null, false);
+        this(columns, where, limit, count, baseOnly, format, null, false, false);
     }
 
     /** Every column of every acknowledged row. */
@@ -68,35 +71,39 @@ public record ScanRequest(
     }
 
     public ScanRequest withColumns(@Nullable List<String> names) {
-        return new ScanRequest(names, where, limit, count, baseOnly, format, since, includeReplacements);
+        return new ScanRequest(names, where, limit, count, baseOnly, format, since, includeReplacements, changes);
     }
 
     public ScanRequest withWhere(@Nullable String filter) {
-        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since, includeReplacements);
+        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since, includeReplacements, changes);
     }
 
     public ScanRequest withLimit(@Nullable Long rows) {
-        return new ScanRequest(columns, where, rows, count, baseOnly, format, since, includeReplacements);
+        return new ScanRequest(columns, where, rows, count, baseOnly, format, since, includeReplacements, changes);
     }
 
     public ScanRequest withCount(boolean countOnly) {
-        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since, includeReplacements);
+        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since, includeReplacements, changes);
     }
 
     public ScanRequest withBaseOnly(boolean onlyBase) {
-        return new ScanRequest(columns, where, limit, count, onlyBase, format, since, includeReplacements);
+        return new ScanRequest(columns, where, limit, count, onlyBase, format, since, includeReplacements, changes);
     }
 
     public ScanRequest withFormat(Format wanted) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since, includeReplacements);
+        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since, includeReplacements, changes);
     }
 
     /** Null gives every row, so a job can pass its cursor on its first run too. */
     public ScanRequest withSince(@Nullable String position) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, position, includeReplacements);
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, position, includeReplacements, changes);
+    }
+
+    public ScanRequest withChanges(boolean byKey) {
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, includeReplacements, byKey);
     }
 
     public ScanRequest withIncludeReplacements(boolean include) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, include);
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, include, changes);
     }
 }

@@ -112,7 +112,8 @@ public final class ScanCommand extends ClientAction {
                 baseOnly,
                 ScanRequest.Format.NATIVE,
                 since,
-                includeReplacements);
+                includeReplacements,
+                false);
         Name given = parseName();
         TableName table = given.table();
         Receipt receipt = since != null && given.pin() == null

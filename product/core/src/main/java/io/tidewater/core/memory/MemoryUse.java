@@ -31,8 +31,8 @@ public enum MemoryUse {
     REPLIES(1 / 4.0),
     SCANS(1 / 4.0),
     /** The hash tables of commits to tables with a primary key, and the keys that they are scanning. */
-KEYS(1 / 4.0),
-/** The caches of metadata and of new files. They count as full from the start. */
+    KEYS(1 / 4.0),
+    /** The caches of metadata and of new files. They count as full from the start. */
     CACHES(0),
     METADATA_WORK(1 / 4.0);
 

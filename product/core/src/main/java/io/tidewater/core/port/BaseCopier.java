@@ -1,17 +1,17 @@
 package io.tidewater.core.port;
 
-import java.util.BitSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Partitioning;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Base tables, as a backup and a restore need them. Only a version's current snapshot is copied. Its objects may lie
@@ -31,9 +31,9 @@ public interface BaseCopier {
     void check(String key, byte[] bytes);
 
     /** The positions of the rows that stand in a data file, markers included, given the bytes of its delete file. */
-BitSet standingIn(File data, byte[] deleteFile);
+    BitSet standingIn(File data, byte[] deleteFile);
 
-/** Whether the key is that of a version's metadata. */
+    /** Whether the key is that of a version's metadata. */
     boolean isVersion(String key);
 
     /** Where a version's objects are read. */
@@ -58,16 +58,21 @@ BitSet standingIn(File data, byte[] deleteFile);
     }
 
     /**
- * A data file, or the delete file that hides so many rows of one.
- *
- * @param deletes a data file's delete file, which only a table with a primary key has
- */
-record File(String key, long rows, long sizeBytes, @Nullable File deletes) {
-public File(String key, long rows, long sizeBytes) { this(key, rows, sizeBytes, null); }
+     * A data file, or the delete file that hides so many rows of one.
+     *
+     * @param deletes a data file's delete file, which only a table with a primary key has
+     */
+    record File(
+            String key, long rows, long sizeBytes, @Nullable File deletes) {
+        public File(String key, long rows, long sizeBytes) {
+            this(key, rows, sizeBytes, null);
+        }
 
-/** The rows of a data file that readers get. */
-public long visibleRows() { return deletes == null ? rows : rows - deletes.rows; }
-}
+        /** The rows of a data file that readers get. */
+        public long visibleRows() {
+            return deletes == null ? rows : rows - deletes.rows;
+        }
+    }
 
     /**
      * What a version holds.
@@ -86,7 +91,11 @@ public long visibleRows() { return deletes == null ? rows : rows - deletes.rows;
             List<Partitioning> partitionings,
             List<File> files) {
 
-/** The data files and their delete files. */
-public List<File> allFiles() { return files.stream().flatMap(file -> Stream.concat(Stream.of(file), Stream.ofNullable(file.deletes()))).toList(); }
-}
+        /** The data files and their delete files. */
+        public List<File> allFiles() {
+            return files.stream()
+                    .flatMap(file -> Stream.concat(Stream.of(file), Stream.ofNullable(file.deletes())))
+                    .toList();
+        }
+    }
 }

@@ -50,10 +50,10 @@ public interface Lake {
     boolean mayBeMisread(TableDefinition table, BaseTable base);
 
     /**
- * Does the slow part of one bounded round of maintenance, while appends go on.
- *
- * @param surelyMillis a time that has come by both the node's clock and the store's. Markers expire by it (rule R7)
- */
+     * Does the slow part of one bounded round of maintenance, while appends go on.
+     *
+     * @param surelyMillis a time that has come by both the node's clock and the store's. Markers expire by it (rule R7)
+     */
     CompletableFuture<Rewrite> rewrite(
             TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink);
 

@@ -24,6 +24,9 @@ import java.util.concurrent.CompletableFuture;
  * @param generations rows that are in no file yet
  */
 public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation> generations) {
+
+    private static final long WATCH_MILLIS = 2_000;
+
     /**
      * Rule R11: the tablets are read first and the base table after them, so that it covers whatever they had retired,
      * and then whatever it covers is left out.
@@ -35,7 +38,10 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
         return caller.call(new Call.ReadTablet(name, null, 0, true)).thenCompose(home -> {
             TableDefinition definition = home.definition();
             if (definition.tablets() == 1) {
-                return Futures.completed(of(Objects.requireNonNull(home.table()), List.of(home)));
+                ScanPlan plan = of(Objects.requireNonNull(home.table()), List.of(home));
+                return definition.primaryKey() == null || plan.isAllInBase()
+                        ? Futures.completed(plan)
+                        : afterCheckpoint(caller, home);
             }
             var views = new ArrayList<>(List.of(Futures.completed(home)));
             for (int tablet = 1; tablet < definition.tablets(); tablet++) {
@@ -45,6 +51,42 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
                     .thenCompose(tablets ->
                             caller.call(new Call.DescribeTable(name)).thenApply(table -> of(table, tablets)));
         });
+    }
+
+    /**
+     * Keys are resolved only when a version is published, so a scan of a table with a primary key takes a checkpoint and reads that. If it
+     * merged on read, a staged commit could later overtake a row that it had shown.
+     */
+    private static CompletableFuture<ScanPlan> afterCheckpoint(Caller caller, Reply.TabletView home) {
+        TableDefinition table = home.definition();
+        return caller.call(new Call.Seal(table.name(), table.id(), 0, true))
+                .thenCompose(seal -> oncePublished(
+                        caller,
+                        home,
+                        new Call.Watch(
+                                table.name(), table.id(), 0, List.of(seal.generation()), WATCH_MILLIS, seal.origin())));
+    }
+
+    /** A watch also waits while files are rewritten for stock readers, which a scan need not. So the base table is looked at between watches. */
+    private static CompletableFuture<ScanPlan> oncePublished(Caller caller, Reply.TabletView home, Call.Watch watch) {
+        return caller.call(new Call.DescribeTable(watch.table(), false, true)).thenCompose(table -> {
+            ScanPlan plan = of(table, List.of(home));
+            return plan.isAllInBase()
+                    ? Futures.completed(plan)
+                    : caller.call(watch).thenCompose(progress -> {
+                        if (progress.state() == Reply.Progress.State.FAILING) {
+                            throw new TidewaterException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "a scan of " + watch.table() + " needs a checkpoint, which is failing: "
+                                            + progress.cause());
+                        }
+                        return oncePublished(caller, home, watch);
+                    });
+        });
+    }
+
+    private boolean isAllInBase() {
+        return merged.isEmpty() && generations.isEmpty();
     }
 
     private static ScanPlan of(Reply.Table table, List<Reply.TabletView> tablets) {

@@ -186,7 +186,7 @@ public final class Shard {
                 new Replacer(context, publisher, ownCheckpoints, maintainer));
         jobs = new JobCalls(context, lookup, transactions);
         jobs.start();
-        jobOutputs = new JobOutputCalls(context, lookup, publisher, demands);
+        jobOutputs = new JobOutputCalls(context, lookup, publisher, demands, ownCheckpoints);
         deletes = new DeleteCalls(context, lookup, merger, publisher, demands, maintainer);
         var schemas = new SchemaFeed(context.state(), leases.schemas());
         context.log().onApplied(schemas::forgetDropped);

@@ -1,22 +1,16 @@
 package io.tidewater.lake.audit;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Iterators;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.text.Words;
 import io.tidewater.api.time.Futures;
 import io.tidewater.lake.deletes.DeleteFiles;
 import io.tidewater.lake.deletes.HiddenRows;
-import io.tidewater.lake.iceberg.DeleteEntry;
-import io.tidewater.lake.keys.KeyAudit;
-import io.tidewater.lake.keys.KeyHistory;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.api.schema.Schema;
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.Iterators;
 import io.tidewater.lake.history.Segment;
 import io.tidewater.lake.history.SegmentRef;
+import io.tidewater.lake.iceberg.DeleteEntry;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Manifests;
@@ -25,11 +19,16 @@ import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.keys.KeyAudit;
+import io.tidewater.lake.keys.KeyHistory;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,6 +37,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataFile;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every object that one version of a base table reaches, past any cache, and checks them against each other. */
 public final class Auditor {
@@ -54,12 +54,13 @@ public final class Auditor {
     private long bytes;
     private boolean miscounted;
 
-/** By the location of their data file, until that has been checked. */
-private final Map<String, Listed> deletes = new HashMap<>();
-private Summary.Hidden hidden = Summary.Hidden.NONE;
-private @Nullable KeyAudit keys;
+    /** By the location of their data file, until that has been checked. */
+    private final Map<String, Listed> deletes = new HashMap<>();
 
-private record Listed(DeleteEntry entry, int specId) {}
+    private Summary.Hidden hidden = Summary.Hidden.NONE;
+    private @Nullable KeyAudit keys;
+
+    private record Listed(DeleteEntry entry, int specId) {}
 
     private Auditor(LakeStore store) {
         this.store = store;
@@ -111,19 +112,26 @@ private record Listed(DeleteEntry entry, int specId) {}
         readEach(olderKeys, key -> key, _ -> UNKNOWN_BYTES, (_, _) -> {});
         TableSpecs specs = metadata.parseSpecs();
         int problemsBefore = problems.size();
-keys = KeyHistory.keyIn(metadata.properties()).map(key -> new KeyAudit(store, key, Schema.fromJson(metadata.schemas().getLast()))).orElse(null);
+        keys = KeyHistory.keyIn(metadata.properties())
+                .map(key -> new KeyAudit(
+                        store, key, Schema.fromJson(metadata.schemas().getLast())))
+                .orElse(null);
         readEach(
                 List.of(current.manifestList()),
                 store::keyOf,
                 _ -> UNKNOWN_BYTES,
                 (_, list) -> readEach(
                         // Delete manifests come first, so that each data file is checked with its delete file.
-ManifestLists.read(list).stream().sorted(Comparator.comparing(manifest -> !manifest.is(Manifest.Kind.DELETES))).toList(),
+                        ManifestLists.read(list).stream()
+                                .sorted(Comparator.comparing(manifest -> !manifest.is(Manifest.Kind.DELETES)))
+                                .toList(),
                         manifest -> store.keyOf(manifest.path()),
                         Manifest::length,
                         (manifest, content) -> checkManifest(manifest, content, specs)));
-        if (problems.size() == problemsBefore) { checkKeys(Summary.of(current)); }
-var found = new Amount(files, rows, bytes);
+        if (problems.size() == problemsBefore) {
+            checkKeys(Summary.of(current));
+        }
+        var found = new Amount(files, rows, bytes);
         if (problems.size() == problemsBefore
                 && !found.equals(Summary.of(current).total())) {
             miscounted = true;
@@ -152,14 +160,18 @@ var found = new Amount(files, rows, bytes);
         boolean mayAddRows = summary.addedMerges() > 0 || snapshot.parentSnapshotId() == null;
         if (summary.total().rows() != parent.total().rows() + summary.netAddedRows()
                 || (!mayAddRows && summary.netAddedRows() > 0)
-                || (!summary.isDelete() && !summary.isAppend() && summary.visibleRows() != parent.visibleRows()) || (summary.isAppend() && summary.netAddedRows() < 0)) {
+                || (!summary.isDelete() && !summary.isAppend() && summary.visibleRows() != parent.visibleRows())
+                || (summary.isAppend() && summary.netAddedRows() < 0)) {
             problems.add("the rows of snapshot " + snapshot.snapshotId() + " do not follow from its parent's");
         }
     }
 
     private void checkManifest(Manifest manifest, byte[] content, TableSpecs specs) {
         checkSize(manifest.path(), manifest.length(), content);
-if (manifest.is(Manifest.Kind.DELETES)) { noteDeletes(manifest, DeleteEntry.allIn(content)); return; }
+        if (manifest.is(Manifest.Kind.DELETES)) {
+            noteDeletes(manifest, DeleteEntry.allIn(content));
+            return;
+        }
         List<DataFile> listed = Manifests.parse(manifest, content, specs).withoutStatistics();
         if (listed.size() != manifest.files() || Amount.of(listed).rows() != manifest.rows()) {
             problems.add(manifest.path() + " does not hold the files and rows that its manifest list says");
@@ -168,35 +180,50 @@ if (manifest.is(Manifest.Kind.DELETES)) { noteDeletes(manifest, DeleteEntry.allI
     }
 
     private void noteDeletes(Manifest manifest, List<DeleteEntry> entries) {
-if (entries.size() != manifest.files()) { problems.add(manifest.path() + " does not hold the files that its manifest list says"); }
-for (DeleteEntry entry : entries) {
-hidden = hidden.plus(entry.counts());
-if (deletes.put(entry.dataLocation(), new Listed(entry, manifest.partitionSpecId())) != null) { problems.add(entry.dataLocation() + " has two delete files"); }
-}
-}
+        if (entries.size() != manifest.files()) {
+            problems.add(manifest.path() + " does not hold the files that its manifest list says");
+        }
+        for (DeleteEntry entry : entries) {
+            hidden = hidden.plus(entry.counts());
+            if (deletes.put(entry.dataLocation(), new Listed(entry, manifest.partitionSpecId())) != null) {
+                problems.add(entry.dataLocation() + " has two delete files");
+            }
+        }
+    }
 
-/** Reads a data file's delete file, if it has one, both as Tidewater does and as stock readers do (rule K4). */
-private HiddenRows checkDeleteFile(DataFile file) {
-Listed listed = deletes.remove(file.location());
-if (listed == null) { return HiddenRows.NONE; }
-String key = store.keyOf(listed.entry.location());
-byte[] content = Futures.await(store.fetch(key));
-checkSize(listed.entry.location(), listed.entry.sizeBytes(), content);
-if (listed.specId != file.specId() || listed.entry.sequence() < file.dataSequenceNumber()) { problems.add(listed.entry.location() + " is listed so that readers would not apply it"); }
-HiddenRows rows = DeleteFiles.read(key, file.recordCount(), content);
-DeleteFiles.requireListed(key, content, file.location(), rows);
-return rows;
-}
+    /** Reads a data file's delete file, if it has one, both as Tidewater does and as stock readers do (rule K4). */
+    private HiddenRows checkDeleteFile(DataFile file) {
+        Listed listed = deletes.remove(file.location());
+        if (listed == null) {
+            return HiddenRows.NONE;
+        }
+        String key = store.keyOf(listed.entry.location());
+        byte[] content = Futures.await(store.fetch(key));
+        checkSize(listed.entry.location(), listed.entry.sizeBytes(), content);
+        if (listed.specId != file.specId() || listed.entry.sequence() < file.dataSequenceNumber()) {
+            problems.add(listed.entry.location() + " is listed so that readers would not apply it");
+        }
+        HiddenRows rows = DeleteFiles.read(key, file.recordCount(), content);
+        DeleteFiles.requireListed(key, content, file.location(), rows);
+        return rows;
+    }
 
-/** Once every file has been read. */
-private void checkKeys(Summary summary) {
-deletes.values().forEach(listed -> problems.add(listed.entry.location() + " hides rows of a data file that the table lacks"));
-if (!hidden.equals(summary.hidden())) { problems.add("its snapshot claims %s, but its delete files make %s".formatted(summary.hidden(), hidden)); }
-long doubles = keys == null ? 0 : keys.countDoubles();
-if (doubles > 0) { problems.add(Words.counted(doubles, "row") + " of it should be hidden, since another row stands for the same key"); }
-}
+    /** Once every file has been read. */
+    private void checkKeys(Summary summary) {
+        deletes.values()
+                .forEach(listed ->
+                        problems.add(listed.entry.location() + " hides rows of a data file that the table lacks"));
+        if (!hidden.equals(summary.hidden())) {
+            problems.add("its snapshot claims %s, but its delete files make %s".formatted(summary.hidden(), hidden));
+        }
+        long doubles = keys == null ? 0 : keys.countDoubles();
+        if (doubles > 0) {
+            problems.add(Words.counted(doubles, "row")
+                    + " of it should be hidden, since another row stands for the same key");
+        }
+    }
 
-private void checkDataFile(DataFile file, byte[] content) {
+    private void checkDataFile(DataFile file, byte[] content) {
         checkSize(file.location(), file.fileSizeInBytes(), content);
         if (!seenFiles.add(file.location())) {
             problems.add(file.location() + " is listed twice");
@@ -204,7 +231,11 @@ private void checkDataFile(DataFile file, byte[] content) {
         rows += ParquetReader.ofDataFile(file.location(), file.recordCount(), content)
                 .rowCount();
         files++;
-        bytes += content.length; if (keys != null) { keys.add(file, content, checkDeleteFile(file)); } }
+        bytes += content.length;
+        if (keys != null) {
+            keys.add(file, content, checkDeleteFile(file));
+        }
+    }
 
     private void checkSize(String location, long listedBytes, byte[] content) {
         if (content.length != listedBytes) {

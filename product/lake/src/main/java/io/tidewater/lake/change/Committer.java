@@ -1,9 +1,7 @@
 package io.tidewater.lake.change;
 
-import io.tidewater.lake.keys.PrimaryKeys;
-import io.tidewater.lake.keys.Resolution;
-import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
@@ -19,6 +17,8 @@ import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.keys.PrimaryKeys;
+import io.tidewater.lake.keys.Resolution;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.PreparedRemoval;
 import io.tidewater.lake.maintenance.PreparedRewrite;
@@ -42,7 +42,8 @@ public final class Committer {
     private final History history;
     private final Rewriter relister;
     private final Sifter sifter;
-    private final PrimaryKeys keys; private final Executor listing;
+    private final PrimaryKeys keys;
+    private final Executor listing;
 
     /**
      * @param relister lists files again for a widening. Checkpoints wait for that, so it must not queue behind compactions
@@ -53,7 +54,10 @@ public final class Committer {
             Manifests manifests,
             History history,
             Rewriter relister,
-            Sifter sifter, PrimaryKeys keys, Executor listing) { this.keys = keys;
+            Sifter sifter,
+            PrimaryKeys keys,
+            Executor listing) {
+        this.keys = keys;
         this.sifter = sifter;
         this.listing = listing;
         this.commits = commits;
@@ -66,7 +70,13 @@ public final class Committer {
             TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
         return switch (change) {
             case TableChange.Append(var merges) ->
-                keys.resolve(keys.newFiles(table).add(filesOf(merges)), parent, keyPrefix, nowMillis).thenCompose(resolution -> commits.after(parent, table, keyPrefix, nowMillis, commit -> append(commit, table, parent, merges, resolution, keyPrefix, nowMillis)));
+                keys.resolve(keys.newFiles(table).add(filesOf(merges)), parent, keyPrefix, nowMillis)
+                        .thenCompose(resolution -> commits.after(
+                                parent,
+                                table,
+                                keyPrefix,
+                                nowMillis,
+                                commit -> append(commit, table, parent, merges, resolution, keyPrefix, nowMillis)));
             case TableChange.Commit staged ->
                 siftReplaced(table, parent, staged.replaces(), keyPrefix, nowMillis, sink)
                         .thenCompose(
@@ -79,32 +89,57 @@ public final class Committer {
                 yield alterTo(altered, parent, resorts, keyPrefix, nowMillis, sink)
                         .thenCompose(build -> commits.after(parent, altered, keyPrefix, nowMillis, build));
             }
-            case TableChange.Replace(var rewrite) -> keys.carryOver(table, parent, ((PreparedRewrite) rewrite).moves(), keyPrefix, nowMillis).thenCompose(resolution -> commits.after(
-                        parent,
-                        table,
-                        keyPrefix,
-                        nowMillis,
-                        commit -> ((PreparedRewrite) rewrite)
-                                .finish(commit, table, resolution, () -> commit.changeProperties(properties -> history.purgingBefore(commit.sequence(), properties, nowMillis)))));
-            case TableChange.Remove remove -> keys.carryOver(table, parent, ((PreparedRemoval) remove.sifted()).split().moves(), keyPrefix, nowMillis).thenCompose(resolution -> commits.after(
-                        parent,
-                        table,
-                        keyPrefix,
-                        nowMillis,
-                        commit -> commit.finish(
-                                !sifter.apply((PreparedRemoval) remove.sifted(), commit, table, resolution, keyPrefix, nowMillis)
+            case TableChange.Replace(var rewrite) ->
+                keys.carryOver(table, parent, ((PreparedRewrite) rewrite).moves(), keyPrefix, nowMillis)
+                        .thenCompose(resolution -> commits.after(
+                                parent,
+                                table,
+                                keyPrefix,
+                                nowMillis,
+                                commit -> ((PreparedRewrite) rewrite)
+                                        .finish(
+                                                commit,
+                                                table,
+                                                resolution,
+                                                () -> commit.changeProperties(properties -> history.purgingBefore(
+                                                        commit.sequence(), properties, nowMillis)))));
+            case TableChange.Remove remove ->
+                keys.carryOver(
+                                table,
+                                parent,
+                                ((PreparedRemoval) remove.sifted()).split().moves(),
+                                keyPrefix,
+                                nowMillis)
+                        .thenCompose(resolution -> commits.after(
+                                parent,
+                                table,
+                                keyPrefix,
+                                nowMillis,
+                                commit -> commit.finish(!sifter.apply(
+                                                (PreparedRemoval) remove.sifted(),
+                                                commit,
+                                                table,
+                                                resolution,
+                                                keyPrefix,
+                                                nowMillis)
                                         || parent.wantsMaintenance()
                                         || commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE)));
         };
     }
 
-    private static List<DataFile> filesOf(List<Merge> merges) { return merges.stream().flatMap(merge -> merge.files().stream()).toList(); }
+    private static List<DataFile> filesOf(List<Merge> merges) {
+        return merges.stream().flatMap(merge -> merge.files().stream()).toList();
+    }
 
-private Version append(
+    private Version append(
             Commit commit,
             TableDefinition table,
             BaseTable parent,
-            List<Merge> merges, Resolution resolution, String keyPrefix, long nowMillis) { List<DataFile> files = filesOf(merges);
+            List<Merge> merges,
+            Resolution resolution,
+            String keyPrefix,
+            long nowMillis) {
+        List<DataFile> files = filesOf(merges);
         Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
         long snapshotId = SnapshotIds.ofAppendTo(commit.parent(), nowMillis);
         var added = new ArrayList<Manifest>();
@@ -161,30 +196,44 @@ private Version append(
             long snapshotId = SnapshotIds.ofStepFrom(metadata, sequence, nowMillis);
             var specs = commits.specs().of(table);
             var newFiles = keys.newFiles(table);
-return new StagedManifests((files, prefix) -> { newFiles.add(files); return manifests.writeFresh(specs, files, snapshotId, prefix); }, keyPrefix, sink, listing).list(staged)
-.thenCompose(listed -> keys.resolve(newFiles, parent, keyPrefix, nowMillis).thenApply(resolution -> commit -> {
-                        if (commit.sequence() == 0 && listed.manifests().isEmpty()) {
-                            // Followers know by its position that the table has never had a row.
-                            return commit.finish(false);
-                        }
-                        replaced.ifPresent(removal -> sifter.apply(removal, commit, table, Resolution.NONE, keyPrefix, nowMillis));
-                        Summary summary = commit.parentSummary()
-                                .afterCommit(staged.batches().size(), listed.amount(), staged.replaces() != null);
-                        resolution.addSnapshot(commit, snapshotId, commit.manifests(), listed.manifests(), summary);
-                        TableChange.Replacement replaces = staged.replaces();
-                        if (replaces != null) {
-                            commit.changeProperties(old -> Replacements.in(old)
-                                    .with(sequence, replaces.where(), replaces.schemaId())
-                                    .listedIn(old));
-                            if (Replacements.mayNameSomebody(replaces.where())) {
-                                // The filter goes with a purge, even if it found no row.
-                                commit.changeProperties(old -> history.purgingBefore(sequence, old, nowMillis));
-                            }
-                            if (commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE) {
-                                return commit.finish(true);
-                            }
-                        }
-                        return finishAppend(commit, table, parent, nowMillis); })); });
+            return new StagedManifests(
+                            (files, prefix) -> {
+                                newFiles.add(files);
+                                return manifests.writeFresh(specs, files, snapshotId, prefix);
+                            },
+                            keyPrefix,
+                            sink,
+                            listing)
+                    .list(staged)
+                    .thenCompose(listed -> keys.resolve(newFiles, parent, keyPrefix, nowMillis)
+                            .thenApply(resolution -> commit -> {
+                                if (commit.sequence() == 0 && listed.manifests().isEmpty()) {
+                                    // Followers know by its position that the table has never had a row.
+                                    return commit.finish(false);
+                                }
+                                replaced.ifPresent(removal ->
+                                        sifter.apply(removal, commit, table, Resolution.NONE, keyPrefix, nowMillis));
+                                Summary summary = commit.parentSummary()
+                                        .afterCommit(
+                                                staged.batches().size(), listed.amount(), staged.replaces() != null);
+                                resolution.addSnapshot(
+                                        commit, snapshotId, commit.manifests(), listed.manifests(), summary);
+                                TableChange.Replacement replaces = staged.replaces();
+                                if (replaces != null) {
+                                    commit.changeProperties(old -> Replacements.in(old)
+                                            .with(sequence, replaces.where(), replaces.schemaId())
+                                            .listedIn(old));
+                                    if (Replacements.mayNameSomebody(replaces.where())) {
+                                        // The filter goes with a purge, even if it found no row.
+                                        commit.changeProperties(old -> history.purgingBefore(sequence, old, nowMillis));
+                                    }
+                                    if (commit.snapshotsInFile() > MOST_SNAPSHOTS_IN_FILE) {
+                                        return commit.finish(true);
+                                    }
+                                }
+                                return finishAppend(commit, table, parent, nowMillis);
+                            }));
+        });
     }
 
     private Version finishAppend(Commit commit, TableDefinition table, BaseTable parent, long nowMillis) {

@@ -1,6 +1,10 @@
 package io.tidewater.lake.copy;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.BaseCopier.File;
+import io.tidewater.core.port.BaseCopier.Origin;
+import io.tidewater.core.port.BaseCopier.Target;
+import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.deletes.DeleteFiles;
 import io.tidewater.lake.iceberg.DeleteEntry;
 import io.tidewater.lake.iceberg.Manifest;
@@ -15,10 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.apache.avro.generic.GenericRecord;
-import io.tidewater.core.port.BaseCopier.File;
-import io.tidewater.core.port.BaseCopier.Origin;
-import io.tidewater.core.port.BaseCopier.Target;
-import io.tidewater.core.port.Lake.Upload;
 
 /** Writes a version's delete files again at a target, since each holds the location of its data file. Thread-safe. */
 final class DeleteCopier {
@@ -27,17 +27,27 @@ final class DeleteCopier {
     record Listing(Map<Manifest, byte[]> manifests, Map<String, File> byDataKey) {
 
         static CompletableFuture<Listing> fetch(List<Manifest> listed, Origin origin, Executor executor) {
-            List<Manifest> own = listed.stream().filter(manifest -> manifest.is(Manifest.Kind.DELETES)).toList();
-            return LakeStore.inTurns(own, manifest -> origin.fetch(LakeStore.keyIn(manifest.path()))).thenApplyAsync(contents -> {
-                var listing = new Listing(new LinkedHashMap<>(), new HashMap<>());
-                for (int i = 0; i < own.size(); i++) {
-                    listing.manifests.put(own.get(i), contents.get(i));
-                    for (DeleteEntry entry : DeleteEntry.allIn(contents.get(i))) {
-                        listing.byDataKey.put(LakeStore.keyIn(entry.dataLocation()), new File(LakeStore.keyIn(entry.location()), entry.counts().rows(), entry.sizeBytes()));
-                    }
-                }
-                return listing;
-            }, executor);
+            List<Manifest> own = listed.stream()
+                    .filter(manifest -> manifest.is(Manifest.Kind.DELETES))
+                    .toList();
+            return LakeStore.inTurns(own, manifest -> origin.fetch(LakeStore.keyIn(manifest.path())))
+                    .thenApplyAsync(
+                            contents -> {
+                                var listing = new Listing(new LinkedHashMap<>(), new HashMap<>());
+                                for (int i = 0; i < own.size(); i++) {
+                                    listing.manifests.put(own.get(i), contents.get(i));
+                                    for (DeleteEntry entry : DeleteEntry.allIn(contents.get(i))) {
+                                        listing.byDataKey.put(
+                                                LakeStore.keyIn(entry.dataLocation()),
+                                                new File(
+                                                        LakeStore.keyIn(entry.location()),
+                                                        entry.counts().rows(),
+                                                        entry.sizeBytes()));
+                                    }
+                                }
+                                return listing;
+                            },
+                            executor);
         }
     }
 
@@ -65,20 +75,35 @@ final class DeleteCopier {
         if (deletes == null) {
             return target.copy(data);
         }
-        return origin.fetch(deletes.key()).handleAsync((bytes, failure) -> {
-            if (failure != null) {
-                target.doWithout(data.visibleRows(), failure);
-                return Futures.completed(false);
-            }
-            return target.copy(data).thenComposeAsync(kept -> kept ? write(data, deletes, bytes).thenApply(_ -> true) : Futures.completed(false), executor);
-        }, executor).thenCompose(kept -> kept);
+        return origin.fetch(deletes.key())
+                .handleAsync(
+                        (bytes, failure) -> {
+                            if (failure != null) {
+                                target.doWithout(data.visibleRows(), failure);
+                                return Futures.completed(false);
+                            }
+                            return target.copy(data)
+                                    .thenComposeAsync(
+                                            kept -> kept
+                                                    ? write(data, deletes, bytes)
+                                                            .thenApply(_ -> true)
+                                                    : Futures.completed(false),
+                                            executor);
+                        },
+                        executor)
+                .thenCompose(kept -> kept);
     }
 
     private CompletableFuture<Void> write(File data, File deletes, byte[] bytes) {
         String dataLocation = target.locationOf(target.keyFor(data.key()));
         Upload upload = DeleteFiles.write(
-                DeleteEntry.Counts.stemOf(target.keyFor(deletes.key())), dataLocation, data.rows(), DeleteFiles.read(deletes.key(), data.rows(), bytes));
-        copies.put(deletes.key(), new Copied(target.locationOf(upload.key()), upload.body().size(), dataLocation));
+                DeleteEntry.Counts.stemOf(target.keyFor(deletes.key())),
+                dataLocation,
+                data.rows(),
+                DeleteFiles.read(deletes.key(), data.rows(), bytes));
+        copies.put(
+                deletes.key(),
+                new Copied(target.locationOf(upload.key()), upload.body().size(), dataLocation));
         return target.store(upload.key(), upload.bytes());
     }
 
@@ -91,7 +116,8 @@ final class DeleteCopier {
         file.put("file_path", copy.location);
         file.put("file_size_in_bytes", copy.sizeBytes);
         for (String bounds : List.of("lower_bounds", "upper_bounds")) {
-            ((GenericRecord) ((List<?>) file.get(bounds)).getFirst()).put("value", ByteBuffer.wrap(copy.dataLocation.getBytes(StandardCharsets.UTF_8)));
+            ((GenericRecord) ((List<?>) file.get(bounds)).getFirst())
+                    .put("value", ByteBuffer.wrap(copy.dataLocation.getBytes(StandardCharsets.UTF_8)));
         }
         return true;
     }

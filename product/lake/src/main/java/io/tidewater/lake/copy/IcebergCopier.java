@@ -1,13 +1,5 @@
 package io.tidewater.lake.copy;
 
-import io.tidewater.lake.deletes.DeleteFiles;
-import io.tidewater.lake.iceberg.DeleteEntry;
-import io.tidewater.lake.keys.KeyHistory;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static io.tidewater.lake.object.LakeStore.keyIn;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,9 +15,11 @@ import io.tidewater.core.port.BaseCopier;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.CommitChecks;
 import io.tidewater.lake.commit.VersionNames;
+import io.tidewater.lake.deletes.DeleteFiles;
 import io.tidewater.lake.history.Purges;
 import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.AvroFiles;
+import io.tidewater.lake.iceberg.DeleteEntry;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.iceberg.ManifestLists;
@@ -35,17 +29,23 @@ import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.keys.KeyHistory;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.avro.generic.GenericRecord;
 
 /**
@@ -69,9 +69,13 @@ public final class IcebergCopier implements BaseCopier {
         CheckedKeys.verify(key, bytes);
     }
 
-    @Override public BitSet standingIn(File data, byte[] deleteFile) { return DeleteFiles.read(Objects.requireNonNull(data.deletes()).key(), data.rows(), deleteFile).standingAmong(data.rows()); }
+    @Override
+    public BitSet standingIn(File data, byte[] deleteFile) {
+        return DeleteFiles.read(Objects.requireNonNull(data.deletes()).key(), data.rows(), deleteFile)
+                .standingAmong(data.rows());
+    }
 
-@Override
+    @Override
     public boolean isVersion(String key) {
         return key.endsWith(".metadata.json");
     }
@@ -80,7 +84,12 @@ public final class IcebergCopier implements BaseCopier {
     public CompletableFuture<Outline> outline(String metadataKey, Origin origin) {
         return origin.fetch(metadataKey)
                 .thenApplyAsync(json -> Metadata.parse(metadataKey, json), executor)
-                .thenCompose(metadata -> manifestsOf(metadata, origin).thenCompose(manifests -> DeleteCopier.Listing.fetch(manifests, origin, executor).thenCompose(deletes -> LakeStore.inTurns(ofDataFiles(manifests), manifest -> origin.fetch(keyIn(manifest.path())).thenApplyAsync(bytes -> filesIn(manifest, bytes, deletes), executor))))
+                .thenCompose(metadata -> manifestsOf(metadata, origin)
+                        .thenCompose(manifests -> DeleteCopier.Listing.fetch(manifests, origin, executor)
+                                .thenCompose(deletes -> LakeStore.inTurns(
+                                        ofDataFiles(manifests),
+                                        manifest -> origin.fetch(keyIn(manifest.path()))
+                                                .thenApplyAsync(bytes -> filesIn(manifest, bytes, deletes), executor))))
                         .thenApply(files -> outline(metadataKey, metadata, files)));
     }
 
@@ -110,9 +119,19 @@ public final class IcebergCopier implements BaseCopier {
     public CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target) {
         return origin.fetch(base.metadataKey())
                 .thenApplyAsync(json -> parseAs(table.id(), base.metadataKey(), json), executor)
-                .thenCompose(metadata -> manifestsOf(metadata, origin).thenCompose(manifests -> DeleteCopier.Listing.fetch(manifests, origin, executor).thenCompose(deletes -> {
-var copy = new Copy(base, metadata, deletes, origin, target);
-return LakeStore.inTurns(ofDataFiles(manifests), copy::relist).thenComposeAsync(relisted -> copy.finish(table, relisted.stream().flatMap(Optional::stream).toList()), executor); })));
+                .thenCompose(metadata -> manifestsOf(metadata, origin)
+                        .thenCompose(manifests -> DeleteCopier.Listing.fetch(manifests, origin, executor)
+                                .thenCompose(deletes -> {
+                                    var copy = new Copy(base, metadata, deletes, origin, target);
+                                    return LakeStore.inTurns(ofDataFiles(manifests), copy::relist)
+                                            .thenComposeAsync(
+                                                    relisted -> copy.finish(
+                                                            table,
+                                                            relisted.stream()
+                                                                    .flatMap(Optional::stream)
+                                                                    .toList()),
+                                                    executor);
+                                })));
     }
 
     private static Metadata parseAs(String tableId, String key, byte[] json) {
@@ -127,11 +146,19 @@ return LakeStore.inTurns(ofDataFiles(manifests), copy::relist).thenComposeAsync(
                 : origin.fetch(keyIn(current.manifestList())).thenApplyAsync(ManifestLists::read, executor);
     }
 
-    private static List<Manifest> ofDataFiles(List<Manifest> manifests) { return manifests.stream().filter(manifest -> !manifest.is(Manifest.Kind.DELETES)).toList(); }
+    private static List<Manifest> ofDataFiles(List<Manifest> manifests) {
+        return manifests.stream()
+                .filter(manifest -> !manifest.is(Manifest.Kind.DELETES))
+                .toList();
+    }
 
-private static List<File> filesIn(Manifest manifest, byte[] bytes, DeleteCopier.Listing deletes) {
+    private static List<File> filesIn(Manifest manifest, byte[] bytes, DeleteCopier.Listing deletes) {
         return Manifests.parseLocations(manifest, bytes).withoutStatistics().stream()
-                .map(file -> new File(keyIn(file.location()), file.recordCount(), file.fileSizeInBytes(), deletes.byDataKey().get(keyIn(file.location()))))
+                .map(file -> new File(
+                        keyIn(file.location()),
+                        file.recordCount(),
+                        file.fileSizeInBytes(),
+                        deletes.byDataKey().get(keyIn(file.location()))))
                 .toList();
     }
 
@@ -141,10 +168,14 @@ private static List<File> filesIn(Manifest manifest, byte[] bytes, DeleteCopier.
         private final Metadata metadata;
         private final Snapshot last;
         private final long snapshotId;
-        private final DeleteCopier.Listing deletes; private final DeleteCopier deleteCopier; private final Origin origin;
+        private final DeleteCopier.Listing deletes;
+        private final DeleteCopier deleteCopier;
+        private final Origin origin;
         private final Target target;
 
-        Copy(BaseTable base, Metadata metadata, DeleteCopier.Listing deletes, Origin origin, Target target) { this.deletes = deletes; this.deleteCopier = new DeleteCopier(origin, target, executor);
+        Copy(BaseTable base, Metadata metadata, DeleteCopier.Listing deletes, Origin origin, Target target) {
+            this.deletes = deletes;
+            this.deleteCopier = new DeleteCopier(origin, target, executor);
             this.base = base;
             this.metadata = metadata;
             this.last = Objects.requireNonNull(metadata.currentSnapshot(), "a version without rows");
@@ -182,24 +213,36 @@ private static List<File> filesIn(Manifest manifest, byte[] bytes, DeleteCopier.
                 return Futures.completed(Optional.empty());
             }
             var kept = new HashSet<>(files.stream().map(File::key).toList());
-            return list(old, files, AvroFiles.edit(bytes, entry -> adopt(entry, old, kept))).thenApply(Optional::of); }
+            return list(old, files, AvroFiles.edit(bytes, entry -> adopt(entry, old, kept)))
+                    .thenApply(Optional::of);
+        }
 
-/** Lists the delete files of the data files that were copied. */
-private CompletableFuture<List<Relisted>> relistDeletes(List<File> copied) {
-Map<String, File> byKey = copied.stream().flatMap(file -> Stream.ofNullable(file.deletes())).collect(Collectors.toMap(File::key, file -> file));
-var relisted = new ArrayList<CompletableFuture<Relisted>>();
-deletes.manifests().forEach((old, bytes) -> {
-List<File> files = DeleteEntry.allIn(bytes).stream().flatMap(entry -> Stream.ofNullable(byKey.get(keyIn(entry.location())))).toList();
-if (!files.isEmpty()) {
-relisted.add(list(old, files, AvroFiles.edit(bytes, entry -> deleteCopier.adopt((GenericRecord) entry.get("data_file")) && adopt(entry, old))));
-}
-});
-return Futures.all(relisted);
-}
+        /** Lists the delete files of the data files that were copied. */
+        private CompletableFuture<List<Relisted>> relistDeletes(List<File> copied) {
+            Map<String, File> byKey = copied.stream()
+                    .flatMap(file -> Stream.ofNullable(file.deletes()))
+                    .collect(Collectors.toMap(File::key, file -> file));
+            var relisted = new ArrayList<CompletableFuture<Relisted>>();
+            deletes.manifests().forEach((old, bytes) -> {
+                List<File> files = DeleteEntry.allIn(bytes).stream()
+                        .flatMap(entry -> Stream.ofNullable(byKey.get(keyIn(entry.location()))))
+                        .toList();
+                if (!files.isEmpty()) {
+                    relisted.add(list(
+                            old,
+                            files,
+                            AvroFiles.edit(
+                                    bytes,
+                                    entry -> deleteCopier.adopt((GenericRecord) entry.get("data_file"))
+                                            && adopt(entry, old))));
+                }
+            });
+            return Futures.all(relisted);
+        }
 
-/** Stores the edited bytes of a manifest, which now add these files. */
-private CompletableFuture<Relisted> list(Manifest old, List<File> files, byte[] edited) {
-Upload upload = rename(keyIn(old.path()), edited);
+        /** Stores the edited bytes of a manifest, which now add these files. */
+        private CompletableFuture<Relisted> list(Manifest old, List<File> files, byte[] edited) {
+            Upload upload = rename(keyIn(old.path()), edited);
             var manifest = new Manifest(
                     target.locationOf(upload.key()),
                     upload.bytes().length,
@@ -225,10 +268,12 @@ Upload upload = rename(keyIn(old.path()), edited);
                 return false;
             }
             file.put("file_path", target.locationOf(target.keyFor(key)));
-            return adopt(entry, manifest); }
+            return adopt(entry, manifest);
+        }
 
-/** Makes the entry one of the new snapshot's, with the sequence numbers that it had inherited spelt out. */
-private boolean adopt(GenericRecord entry, Manifest manifest) { entry.put("status", Status.ADDED.code());
+        /** Makes the entry one of the new snapshot's, with the sequence numbers that it had inherited spelt out. */
+        private boolean adopt(GenericRecord entry, Manifest manifest) {
+            entry.put("status", Status.ADDED.code());
             entry.put("snapshot_id", snapshotId);
             for (String field : List.of("sequence_number", "file_sequence_number")) {
                 entry.put(field, Objects.requireNonNullElse(entry.get(field), manifest.sequenceNumber()));
@@ -237,11 +282,20 @@ private boolean adopt(GenericRecord entry, Manifest manifest) { entry.put("statu
         }
 
         CompletableFuture<BaseTable> finish(TableDefinition table, List<Relisted> relisted) {
-List<File> files = relisted.stream().flatMap(some -> some.files().stream()).toList();
-return relistDeletes(files).thenComposeAsync(ofDeletes -> finish(table, files, Stream.concat(relisted.stream(), ofDeletes.stream()).map(Relisted::manifest).toList()), executor);
-}
+            List<File> files =
+                    relisted.stream().flatMap(some -> some.files().stream()).toList();
+            return relistDeletes(files)
+                    .thenComposeAsync(
+                            ofDeletes -> finish(
+                                    table,
+                                    files,
+                                    Stream.concat(relisted.stream(), ofDeletes.stream())
+                                            .map(Relisted::manifest)
+                                            .toList()),
+                            executor);
+        }
 
-private CompletableFuture<BaseTable> finish(TableDefinition table, List<File> files, List<Manifest> manifests) {
+        private CompletableFuture<BaseTable> finish(TableDefinition table, List<File> files, List<Manifest> manifests) {
             Upload list = rename(
                     keyIn(last.manifestList()),
                     ManifestLists.write(snapshotId, null, last.sequenceNumber(), manifests));
@@ -252,8 +306,7 @@ private CompletableFuture<BaseTable> finish(TableDefinition table, List<File> fi
                     snapshotId,
                     null,
                     metadata.lastUpdatedMs(),
-                    summaryOf(files)
-                            .entries(),
+                    summaryOf(files).entries(),
                     listLocation,
                     hasLaterColumns ? table.schemaId() : last.schemaId());
             Timeline timeline = base.numbered(last.sequenceNumber());
@@ -275,12 +328,17 @@ private CompletableFuture<BaseTable> finish(TableDefinition table, List<File> fi
         }
 
         /** A lost file may have held a key's newest row, and a follower who had not read it would keep an older one (rule K6). */
-private Map<String, String> propertiesWith(List<File> files) {
-Map<String, String> properties = SegmentRef.listedIn(metadata, List.of());
-return Summary.of(last).isKeyed() && files.size() < Summary.of(last).total().files() ? KeyHistory.in(properties).forgetting(base.timeline().sequence()).listedIn(properties) : properties;
-}
+        private Map<String, String> propertiesWith(List<File> files) {
+            Map<String, String> properties = SegmentRef.listedIn(metadata, List.of());
+            return Summary.of(last).isKeyed()
+                            && files.size() < Summary.of(last).total().files()
+                    ? KeyHistory.in(properties)
+                            .forgetting(base.timeline().sequence())
+                            .listedIn(properties)
+                    : properties;
+        }
 
-private Summary summaryOf(List<File> files) {
+        private Summary summaryOf(List<File> files) {
             List<Merge> everything = Summary.of(last).totalGenerations().entrySet().stream()
                     .map(tablet -> new Merge(tablet.getKey(), 1, tablet.getValue(), List.of()))
                     .toList();
@@ -288,10 +346,18 @@ private Summary summaryOf(List<File> files) {
                     files.size(),
                     files.stream().mapToLong(File::rows).sum(),
                     files.stream().mapToLong(File::sizeBytes).sum());
-            Summary summary = Summary.of(null).afterAppend(everything, amount).withTotalRemoved(Summary.of(last).totalRemoved());
-Summary.Hidden hidden = Summary.Hidden.NONE;
-for (File file : files) { if (file.deletes() != null) { hidden = hidden.plus(DeleteEntry.Counts.in(file.deletes().key())); } }
-return Summary.of(last).isKeyed() ? summary.hiding(hidden, hidden, Summary.Hidden.NONE, List.of()) : summary;
+            Summary summary = Summary.of(null)
+                    .afterAppend(everything, amount)
+                    .withTotalRemoved(Summary.of(last).totalRemoved());
+            Summary.Hidden hidden = Summary.Hidden.NONE;
+            for (File file : files) {
+                if (file.deletes() != null) {
+                    hidden = hidden.plus(DeleteEntry.Counts.in(file.deletes().key()));
+                }
+            }
+            return Summary.of(last).isKeyed()
+                    ? summary.hiding(hidden, hidden, Summary.Hidden.NONE, List.of())
+                    : summary;
         }
 
         /** The object's key at the target, with the checksum of its new bytes. */

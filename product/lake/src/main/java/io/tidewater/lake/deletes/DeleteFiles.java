@@ -1,10 +1,12 @@
 package io.tidewater.lake.deletes;
 
+import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.Zstandard;
+import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.DeleteEntry;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.parquet.Footer;
@@ -19,7 +21,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32;
-import com.github.luben.zstd.Zstd;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -37,7 +38,6 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
-import io.tidewater.core.port.Lake.Upload;
 
 /**
  * The bytes of a position delete file. Stock readers find Iceberg's two columns in it, a path and a position for each hidden row.
@@ -58,7 +58,8 @@ public final class DeleteFiles {
             .setField_id(MetadataColumns.DELETE_FILE_POS.fieldId())
             .setType(Type.INT64)
             .setRepetition_type(FieldRepetitionType.REQUIRED);
-    private static final List<SchemaElement> SCHEMA = List.of(new SchemaElement("table").setNum_children(2), PATH, POSITION);
+    private static final List<SchemaElement> SCHEMA =
+            List.of(new SchemaElement("table").setNum_children(2), PATH, POSITION);
 
     private DeleteFiles() {}
 
@@ -73,7 +74,9 @@ public final class DeleteFiles {
             Footer.writeMagic(out);
             List<ColumnChunk> chunks = List.of(writePath(dataLocation, count, out), writePositions(packed, count, out));
             long groupBytes = out.size() - Footer.MAGIC_BYTES;
-            var group = new RowGroup(chunks, groupBytes, count).setFile_offset(Footer.MAGIC_BYTES).setTotal_compressed_size(groupBytes);
+            var group = new RowGroup(chunks, groupBytes, count)
+                    .setFile_offset(Footer.MAGIC_BYTES)
+                    .setTotal_compressed_size(groupBytes);
             out.write(bitmaps);
             Footer.write(Footer.describe(SCHEMA, List.of(group)), out);
         } catch (IOException e) {
@@ -94,8 +97,10 @@ public final class DeleteFiles {
         }
         byte[] both = new byte[2 * each];
         Zstandard.decompress(file, start, counts.bitmapBytes(), both, 0);
-        var hidden = new HiddenRows(BitSet.valueOf(ByteBuffer.wrap(both, 0, each)), BitSet.valueOf(ByteBuffer.wrap(both, each, each)));
-        if (hidden.superseded().cardinality() != counts.superseded() || hidden.markers().cardinality() != counts.markers()) {
+        var hidden = new HiddenRows(
+                BitSet.valueOf(ByteBuffer.wrap(both, 0, each)), BitSet.valueOf(ByteBuffer.wrap(both, each, each)));
+        if (hidden.superseded().cardinality() != counts.superseded()
+                || hidden.markers().cardinality() != counts.markers()) {
             throw damaged(key, "its bitmaps do not have the rows that its name counts");
         }
         return hidden;
@@ -132,8 +137,14 @@ public final class DeleteFiles {
         int start = out.size();
         byte[] path = location.getBytes(StandardCharsets.UTF_8);
         writePage(
-                new PageHeader().setType(PageType.DICTIONARY_PAGE).setDictionary_page_header(new DictionaryPageHeader(1, Encoding.PLAIN)),
-                ByteBuffer.allocate(Integer.BYTES + path.length).order(ByteOrder.LITTLE_ENDIAN).putInt(path.length).put(path).array(),
+                new PageHeader()
+                        .setType(PageType.DICTIONARY_PAGE)
+                        .setDictionary_page_header(new DictionaryPageHeader(1, Encoding.PLAIN)),
+                ByteBuffer.allocate(Integer.BYTES + path.length)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putInt(path.length)
+                        .put(path)
+                        .array(),
                 out);
         int dataStart = out.size();
         // Indexes of one bit, and then one run of the index 0.
@@ -141,7 +152,9 @@ public final class DeleteFiles {
         run[0] = 1;
         Varint.write(2 * count, run, 1);
         writePage(dataPage(count, Encoding.RLE_DICTIONARY), run, out);
-        return chunk(describe(PATH, List.of(Encoding.PLAIN, Encoding.RLE_DICTIONARY), count, out.size() - start, dataStart).setDictionary_page_offset(start));
+        return chunk(
+                describe(PATH, List.of(Encoding.PLAIN, Encoding.RLE_DICTIONARY), count, out.size() - start, dataStart)
+                        .setDictionary_page_offset(start));
     }
 
     private static ColumnChunk writePositions(byte[] packed, int count, ByteArrayOutputStream out) throws IOException {
@@ -151,18 +164,33 @@ public final class DeleteFiles {
     }
 
     private static PageHeader dataPage(int count, Encoding encoding) {
-        return new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(new DataPageHeader(count, encoding, Encoding.RLE, Encoding.RLE));
+        return new PageHeader()
+                .setType(PageType.DATA_PAGE)
+                .setData_page_header(new DataPageHeader(count, encoding, Encoding.RLE, Encoding.RLE));
     }
 
     private static void writePage(PageHeader header, byte[] body, ByteArrayOutputStream out) throws IOException {
         var crc = new CRC32();
         crc.update(body);
-        Util.writePageHeader(header.setUncompressed_page_size(body.length).setCompressed_page_size(body.length).setCrc((int) crc.getValue()), out);
+        Util.writePageHeader(
+                header.setUncompressed_page_size(body.length)
+                        .setCompressed_page_size(body.length)
+                        .setCrc((int) crc.getValue()),
+                out);
         out.write(body);
     }
 
-    private static ColumnMetaData describe(SchemaElement column, List<Encoding> encodings, int count, int bytes, int dataStart) {
-        return new ColumnMetaData(column.type, encodings, List.of(column.name), CompressionCodec.UNCOMPRESSED, count, bytes, bytes, dataStart);
+    private static ColumnMetaData describe(
+            SchemaElement column, List<Encoding> encodings, int count, int bytes, int dataStart) {
+        return new ColumnMetaData(
+                column.type,
+                encodings,
+                List.of(column.name),
+                CompressionCodec.UNCOMPRESSED,
+                count,
+                bytes,
+                bytes,
+                dataStart);
     }
 
     private static ColumnChunk chunk(ColumnMetaData column) {

@@ -10,8 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.apache.iceberg.DataFile;
+import org.jspecify.annotations.Nullable;
 
 /** The delete files of one version, by the locations of their data files. Immutable. */
 public final class DeleteIndex {

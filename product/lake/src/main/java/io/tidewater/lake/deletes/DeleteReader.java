@@ -43,7 +43,8 @@ public final class DeleteReader {
     /** The delete files of the version that has these delete manifests. */
     public CompletableFuture<DeleteIndex> indexOf(List<Manifest> listed) {
         return LakeStore.inTurns(listed, this::entriesOf)
-                .thenApply(entries -> new DeleteIndex(this, entries.stream().flatMap(List::stream).toList()));
+                .thenApply(entries -> new DeleteIndex(
+                        this, entries.stream().flatMap(List::stream).toList()));
     }
 
     private CompletableFuture<List<DeleteEntry>> entriesOf(Manifest manifest) {
@@ -51,14 +52,18 @@ public final class DeleteReader {
     }
 
     CompletableFuture<HiddenRows> hiddenBy(DeleteEntry entry, DataFile data) {
-        return cached(files, entry.location(), bytes -> DeleteFiles.read(store.keyOf(entry.location()), data.recordCount(), bytes));
+        return cached(
+                files,
+                entry.location(),
+                bytes -> DeleteFiles.read(store.keyOf(entry.location()), data.recordCount(), bytes));
     }
 
     private <T> CompletableFuture<T> cached(Cache<String, T> cache, String location, Function<byte[], T> parse) {
         T held = cache.getIfPresent(location);
         return held != null
                 ? Futures.completed(held)
-                : store.fetch(store.keyOf(location)).thenApplyAsync(bytes -> cache.get(location, _ -> parse.apply(bytes)), executor);
+                : store.fetch(store.keyOf(location))
+                        .thenApplyAsync(bytes -> cache.get(location, _ -> parse.apply(bytes)), executor);
     }
 
     /** Saves the table's next commit a read of a manifest that was just made. */

@@ -4,6 +4,7 @@ import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.Varint;
 import java.util.Arrays;
 import java.util.BitSet;
+
 /** Writes ascending positions in Parquet's encoding {@code DELTA_BINARY_PACKED}. Used once. */
 final class DeltaPacker {
 

@@ -1,6 +1,7 @@
 package io.tidewater.lake.deletes;
 
 import java.util.BitSet;
+
 /**
  * The rows of one data file that readers do not get, by their positions. Nobody may change the two sets, which have no row in common.
  *

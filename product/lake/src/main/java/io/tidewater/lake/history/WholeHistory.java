@@ -1,6 +1,5 @@
 package io.tidewater.lake.history;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -73,8 +73,11 @@ public final class WholeHistory {
             }
             Snapshot root = first.getFirst().squashed();
             // The snapshots of a table with a primary key have parents that nobody has seen, and keep them.
-Snapshot next = Objects.equals(first.getLast().parentSnapshotId(), first.getFirst().snapshotId()) ? first.getLast().after(root) : first.getLast();
-return new Run(List.of(root, next), laterSnapshots, laterLog, hasRefusals);
+            Snapshot next = Objects.equals(
+                            first.getLast().parentSnapshotId(), first.getFirst().snapshotId())
+                    ? first.getLast().after(root)
+                    : first.getLast();
+            return new Run(List.of(root, next), laterSnapshots, laterLog, hasRefusals);
         }
     }
 

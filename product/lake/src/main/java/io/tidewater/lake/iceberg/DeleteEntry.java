@@ -51,9 +51,11 @@ public record DeleteEntry(String location, long sizeBytes, String dataLocation, 
         }
 
         /** What {@link #named} was given for the file with this key. */
-public static String stemOf(String key) { return IN_NAME.matcher(key).replaceFirst(""); }
+        public static String stemOf(String key) {
+            return IN_NAME.matcher(key).replaceFirst("");
+        }
 
-public long rows() {
+        public long rows() {
             return superseded + markers;
         }
     }

@@ -52,11 +52,15 @@ public record Summary(Map<String, String> entries) {
             return new Hidden(files + 1, superseded + file.superseded(), markers + file.markers());
         }
 
-        public Hidden plus(Hidden more) { return new Hidden(files + more.files, superseded + more.superseded, markers + more.markers); }
+        public Hidden plus(Hidden more) {
+            return new Hidden(files + more.files, superseded + more.superseded, markers + more.markers);
+        }
 
-public Hidden minus(Hidden less) { return new Hidden(files - less.files, superseded - less.superseded, markers - less.markers); }
+        public Hidden minus(Hidden less) {
+            return new Hidden(files - less.files, superseded - less.superseded, markers - less.markers);
+        }
 
-public long rows() {
+        public long rows() {
             return superseded + markers;
         }
     }

@@ -7,6 +7,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.PrimaryKey;
 import java.util.BitSet;
 import java.util.Iterator;
+
 /**
  * The keys of one data file, in the order of its rows. They follow from that immutable file alone (rule K7), so they never go stale.
  * Nobody may change them once they are filled.
@@ -22,7 +23,11 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
     /** With room for so many rows. */
     static FileKeys blank(KeyColumns columns, long rows) {
         int count = Math.toIntExact(rows);
-        return new FileKeys(new long[count], new long[columns.isHashed() ? count : 0], new long[columns.hasVersions() ? count : 0], new BitSet());
+        return new FileKeys(
+                new long[count],
+                new long[columns.isHashed() ? count : 0],
+                new long[columns.hasVersions() ? count : 0],
+                new BitSet());
     }
 
     /**
@@ -36,7 +41,8 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
         int at = first;
         while (batches.hasNext()) {
             RowBatch batch = batches.next();
-            Column[] parts = key.fieldIds().stream().map(id -> columnOf(batch, id)).toArray(Column[]::new);
+            Column[] parts =
+                    key.fieldIds().stream().map(id -> columnOf(batch, id)).toArray(Column[]::new);
             if (columns.isHashed()) {
                 hasher.hash(columns.ofKey(), parts, low, high, at);
             } else {
@@ -63,7 +69,9 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
     }
 
     int heapBytes() {
-        return (int) Math.min(Integer.MAX_VALUE, 300 + Long.BYTES * ((long) low.length + high.length + versions.length) + deletes.size() / Byte.SIZE);
+        return (int) Math.min(
+                Integer.MAX_VALUE,
+                300 + Long.BYTES * ((long) low.length + high.length + versions.length) + deletes.size() / Byte.SIZE);
     }
 
     /** A file keeps the names and types that its columns had when it was written. */
@@ -73,7 +81,8 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
                 return batch.column(i);
             }
         }
-        throw new TidewaterException(ErrorCode.CORRUPT, "a data file lacks column " + fieldId + ", which its table's key needs");
+        throw new TidewaterException(
+                ErrorCode.CORRUPT, "a data file lacks column " + fieldId + ", which its table's key needs");
     }
 
     private static void copy(Column numbers, long[] into, int at) {

@@ -37,10 +37,15 @@ public final class KeyAudit {
     /** Takes a whole data file. Fails as {@link ErrorCode#CORRUPT} unless its markers are just its standing rows that delete their key. */
     public void add(DataFile file, byte[] content, HiddenRows hidden) {
         BitSet rows = hidden.standingAmong(file.recordCount());
-        var markers = (BitSet) resources.keys().add(columns, LakeStore.keyIn(file.location()), file.recordCount(), content).deletes().clone();
+        var markers = (BitSet) resources
+                .keys()
+                .add(columns, LakeStore.keyIn(file.location()), file.recordCount(), content)
+                .deletes()
+                .clone();
         markers.and(rows);
         if (!markers.equals(hidden.markers())) {
-            throw new TidewaterException(ErrorCode.CORRUPT, file.location() + " has other markers than its delete file hides");
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT, file.location() + " has other markers than its delete file hides");
         }
         standing.add(new Resolver.Newer(new KeyedFile(file, new KeyRange(null, null), 0), rows));
     }
@@ -50,7 +55,10 @@ public final class KeyAudit {
         if (standing.isEmpty()) {
             return 0;
         }
-        var resolver = new Resolver(resources, columns, KeyTable.Rule.LAST, standing, List.of(), _ -> Futures.completed(HiddenRows.NONE));
-        return Futures.await(resolver.run()).superseded().values().stream().mapToLong(BitSet::cardinality).sum();
+        var resolver = new Resolver(
+                resources, columns, KeyTable.Rule.LAST, standing, List.of(), _ -> Futures.completed(HiddenRows.NONE));
+        return Futures.await(resolver.run()).superseded().values().stream()
+                .mapToLong(BitSet::cardinality)
+                .sum();
     }
 }

@@ -50,7 +50,10 @@ final class KeyCache {
         FileKeys keys = FileKeys.blank(columns, file.file().recordCount());
         CompletableFuture<Integer> filled = Futures.completed(0);
         for (var groups = file.parseFooter().rowGroups(columns.read()); groups.hasNext(); ) {
-            filled = filled.thenCombineAsync(file.fetch(groups.next(), Runnable::run), (first, batches) -> keys.fill(columns, batches.get(), first), executor);
+            filled = filled.thenCombineAsync(
+                    file.fetch(groups.next(), Runnable::run),
+                    (first, batches) -> keys.fill(columns, batches.get(), first),
+                    executor);
         }
         return filled.thenApply(rows -> keep(file.file().location(), keys, rows));
     }
@@ -58,12 +61,16 @@ final class KeyCache {
     /** Takes the keys of a file that has just been made, and that the store may not have yet. It works on the caller's thread. */
     FileKeys add(KeyColumns columns, String key, long rows, byte[] file) {
         FileKeys keys = FileKeys.blank(columns, rows);
-        return keep(store.locationOf(key), keys, keys.fill(columns, ParquetReader.ofDataFile(key, rows, file).batches(columns.read(), file), 0));
+        return keep(
+                store.locationOf(key),
+                keys,
+                keys.fill(columns, ParquetReader.ofDataFile(key, rows, file).batches(columns.read(), file), 0));
     }
 
     private FileKeys keep(String location, FileKeys keys, int filled) {
         if (filled != keys.rows()) {
-            throw new TidewaterException(ErrorCode.CORRUPT, location + " has " + filled + " keys for " + keys.rows() + " rows");
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT, location + " has " + filled + " keys for " + keys.rows() + " rows");
         }
         heap.put(location, keys);
         return keys;

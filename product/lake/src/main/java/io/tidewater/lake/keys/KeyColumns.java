@@ -7,6 +7,7 @@ import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
 import java.util.Objects;
+
 /**
  * What resolving must know of a table.
  *

@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import java.security.SecureRandom;
 import java.util.List;
+
 /**
  * Gives a key of any columns an identity of 128 bits, by SipHash-1-3. Two keys with one identity would count as one, so the hash has a
  * secret, which each process draws for itself. Nobody can then prepare such a pair, and among a billion keys chance makes one less often

@@ -1,20 +1,21 @@
 package io.tidewater.lake.keys;
 
-import io.tidewater.api.table.PrimaryKey;
-import io.tidewater.lake.iceberg.Metadata;
-import java.nio.charset.StandardCharsets;
-import java.util.Optional;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableName;
+import io.tidewater.lake.iceberg.Metadata;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * What a table with a primary key remembers of its past, in the properties of each version.
  *
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 public record KeyHistory(long horizon, List<Mark> marks) {
 
     private static final String KEY = "tidewater.primary-key";
-private static final String HORIZON = "tidewater.horizon";
+    private static final String HORIZON = "tidewater.horizon";
     private static final String MARKS = "tidewater.marker-times";
 
     /** Commits share a mark for this fraction of the time that markers are kept, so a version has about this many. */
@@ -45,24 +46,27 @@ private static final String HORIZON = "tidewater.horizon";
     }
 
     /** The key that a version's properties name, so that its files can be checked without its table's definition. */
-public static Optional<PrimaryKey> keyIn(Map<String, String> properties) {
-return Optional.ofNullable(properties.get(KEY)).map(json -> Metadata.parse(KEY, json.getBytes(StandardCharsets.UTF_8), PrimaryKey.class));
-}
+    public static Optional<PrimaryKey> keyIn(Map<String, String> properties) {
+        return Optional.ofNullable(properties.get(KEY))
+                .map(json -> Metadata.parse(KEY, json.getBytes(StandardCharsets.UTF_8), PrimaryKey.class));
+    }
 
-static Map<String, String> naming(PrimaryKey key, Map<String, String> others) {
-var properties = new LinkedHashMap<>(others);
-properties.computeIfAbsent(KEY, _ -> new String(Metadata.toJson(key), StandardCharsets.UTF_8));
-return properties;
-}
+    static Map<String, String> naming(PrimaryKey key, Map<String, String> others) {
+        var properties = new LinkedHashMap<>(others);
+        properties.computeIfAbsent(KEY, _ -> new String(Metadata.toJson(key), StandardCharsets.UTF_8));
+        return properties;
+    }
 
-/** The properties, with this history in place of their own. */
+    /** The properties, with this history in place of their own. */
     public Map<String, String> listedIn(Map<String, String> others) {
         var properties = new LinkedHashMap<>(others);
         if (horizon > 0) {
             properties.put(HORIZON, Long.toString(horizon));
         }
         if (!marks.isEmpty()) {
-            properties.put(MARKS, marks.stream().map(mark -> mark.stamp + ":" + mark.byMillis).collect(Collectors.joining(",")));
+            properties.put(
+                    MARKS,
+                    marks.stream().map(mark -> mark.stamp + ":" + mark.byMillis).collect(Collectors.joining(",")));
         }
         return properties;
     }
@@ -80,7 +84,8 @@ return properties;
                 : nowMillis + keep.toMillis() / MARKS_IN_KEPT_TIME;
         all.add(new Mark(stamp, byMillis));
         // A later mark stands for the earlier ones too, so dropping one only makes its markers last longer.
-        while (all.size() > 2 * MARKS_IN_KEPT_TIME || (all.size() > 1 && all.get(1).byMillis <= nowMillis - keep.toMillis())) {
+        while (all.size() > 2 * MARKS_IN_KEPT_TIME
+                || (all.size() > 1 && all.get(1).byMillis <= nowMillis - keep.toMillis())) {
             all.removeFirst();
         }
         return new KeyHistory(horizon, all);
@@ -88,7 +93,11 @@ return properties;
 
     /** Markers with stamps up to the one that this returns have been kept for long enough. */
     long expiredThrough(long nowMillis, Duration keep) {
-        return marks.stream().filter(mark -> mark.byMillis <= nowMillis - keep.toMillis()).mapToLong(Mark::stamp).max().orElse(0);
+        return marks.stream()
+                .filter(mark -> mark.byMillis <= nowMillis - keep.toMillis())
+                .mapToLong(Mark::stamp)
+                .max()
+                .orElse(0);
     }
 
     /** Fails as {@link ErrorCode#BAD_POSITION} unless the rows after this stamp are all that has changed since it. */
@@ -96,7 +105,8 @@ return properties;
         if (stamp < horizon) {
             throw new TidewaterException(
                     ErrorCode.BAD_POSITION,
-                    table + " no longer has every change since that position: a deleted key was forgotten after keep-deletes, or a"
+                    table
+                            + " no longer has every change since that position: a deleted key was forgotten after keep-deletes, or a"
                             + " filter or the retention has removed a newer row. Discard your copy, and read the table afresh");
         }
     }

@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.DataFile;
 
 /**
  * Bounds on the first column of some rows' keys, as bytes that compare like the values. Only these rule a file out when keys are
@@ -33,9 +33,13 @@ record KeyRange(byte @Nullable [] lower, byte @Nullable [] upper) {
         if (KeyColumns.isWholeNumber(column.type())) {
             ByteBuffer stored = bound.duplicate().order(ByteOrder.LITTLE_ENDIAN);
             long number = stored.remaining() == Integer.BYTES ? stored.getInt() : stored.getLong();
-            return ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array();
+            return ByteBuffer.allocate(Long.BYTES)
+                    .putLong(number ^ Long.MIN_VALUE)
+                    .array();
         }
-        return column.type().equals(Type.STRING) || column.type().equals(Type.BINARY) ? ByteBuffers.toByteArray(bound) : null;
+        return column.type().equals(Type.STRING) || column.type().equals(Type.BINARY)
+                ? ByteBuffers.toByteArray(bound)
+                : null;
     }
 
     /** The least range that holds both. */

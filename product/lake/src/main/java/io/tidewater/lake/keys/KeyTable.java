@@ -3,6 +3,7 @@ package io.tidewater.lake.keys;
 import io.tidewater.api.table.PrimaryKey;
 import java.security.SecureRandom;
 import java.util.BitSet;
+
 /**
  * A hash table with one row for each key among a commit's new rows, against which the older files are scanned. One thread fills it.
  * Any number may then scan files, since only one older row stands for a key (rule K1), and so no two of them touch one slot.

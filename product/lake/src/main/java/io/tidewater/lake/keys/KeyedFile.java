@@ -16,7 +16,8 @@ record KeyedFile(DataFile file, KeyRange range, long newestStamp) {
 
     static List<KeyedFile> allOf(KeyColumns columns, Entries listed, ToLongFunction<DataFile> newestStamp) {
         var files = new ArrayList<KeyedFile>();
-        listed.forEach(file -> files.add(new KeyedFile(file.copyWithoutStats(), KeyRange.of(columns, file), newestStamp.applyAsLong(file))));
+        listed.forEach(file -> files.add(
+                new KeyedFile(file.copyWithoutStats(), KeyRange.of(columns, file), newestStamp.applyAsLong(file))));
         return files;
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.lake.keys;
 
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.DeleteEntry;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
@@ -21,7 +22,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
-import io.tidewater.core.port.Lake.Upload;
 
 /** The {@link StandingRows} of a version of a table with a primary key. */
 final class KeyedRound implements StandingRows {
@@ -41,18 +41,30 @@ final class KeyedRound implements StandingRows {
     private final Map<String, Copied> copied = new ConcurrentHashMap<>();
 
     /** @param expiredThrough markers with stamps up to this one are not copied */
-    KeyedRound(DeleteEdits.Tools lake, TableDefinition table, KeyedVersion version, long expiredThrough, Executor executor) {
+    KeyedRound(
+            DeleteEdits.Tools lake,
+            TableDefinition table,
+            KeyedVersion version,
+            long expiredThrough,
+            Executor executor) {
         this.lake = lake;
         this.table = table;
         this.version = version;
         this.expiredThrough = expiredThrough;
         this.executor = executor;
-        this.worn = version.files().stream().filter(file -> WORN_DIVISOR * rowsToLeaveOf(file) >= file.rows()).map(KeyedFile::location).collect(Collectors.toSet());
+        this.worn = version.files().stream()
+                .filter(file -> WORN_DIVISOR * rowsToLeaveOf(file) >= file.rows())
+                .map(KeyedFile::location)
+                .collect(Collectors.toSet());
     }
 
     private long rowsToLeaveOf(KeyedFile file) {
         DeleteEntry entry = version.deletes().entryOf(file.file());
-        return entry == null ? 0 : file.newestStamp() <= expiredThrough ? entry.counts().rows() : entry.counts().superseded();
+        return entry == null
+                ? 0
+                : file.newestStamp() <= expiredThrough
+                        ? entry.counts().rows()
+                        : entry.counts().superseded();
     }
 
     @Override
@@ -69,7 +81,8 @@ final class KeyedRound implements StandingRows {
     @Override
     public List<Manifest> manifestsWith(Predicate<DataFile> wanted) {
         return version.byManifest().entrySet().stream()
-                .filter(listed -> listed.getValue().stream().map(KeyedFile::file).anyMatch(wanted))
+                .filter(listed ->
+                        listed.getValue().stream().map(KeyedFile::file).anyMatch(wanted))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -105,18 +118,28 @@ final class KeyedRound implements StandingRows {
     @Override
     public CompletableFuture<Moves> moved(List<DataFile> inputs, Entries outputs, List<Upload> unstored) {
         KeyColumns columns = KeyColumns.of(table);
-        Map<String, Upload> held = unstored.stream().collect(Collectors.toMap(upload -> lake.store().locationOf(upload.key()), upload -> upload));
+        Map<String, Upload> held = unstored.stream()
+                .collect(Collectors.toMap(upload -> lake.store().locationOf(upload.key()), upload -> upload));
         Function<KeyedFile, CompletableFuture<FileKeys>> keysOf = file -> {
             Upload upload = held.get(file.location());
             return upload == null
                     ? lake.keys().keysOf(columns, file.file())
-                    : Futures.supplyAsync(() -> lake.keys().add(columns, upload.key(), file.rows(), upload.bytes()), executor);
+                    : Futures.supplyAsync(
+                            () -> lake.keys().add(columns, upload.key(), file.rows(), upload.bytes()), executor);
         };
-        return LakeStore.inTurns(KeyedFile.allOf(columns, outputs, _ -> 0), 2, file -> keysOf.apply(file).thenApply(keys -> new Moves.Output(file, keys.deletes())))
+        return LakeStore.inTurns(
+                        KeyedFile.allOf(columns, outputs, _ -> 0),
+                        2,
+                        file -> keysOf.apply(file).thenApply(keys -> new Moves.Output(file, keys.deletes())))
                 .thenApply(made -> new Moves(
-                        inputs.stream().map(file -> new Moves.Input(file, copyOf(file).superseded)).toList(),
+                        inputs.stream()
+                                .map(file -> new Moves.Input(file, copyOf(file).superseded))
+                                .toList(),
                         made,
-                        inputs.stream().mapToLong(file -> copyOf(file).forgottenThrough).max().orElse(0)));
+                        inputs.stream()
+                                .mapToLong(file -> copyOf(file).forgottenThrough)
+                                .max()
+                                .orElse(0)));
     }
 
     @Override

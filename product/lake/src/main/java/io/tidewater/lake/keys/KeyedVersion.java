@@ -4,6 +4,7 @@ import io.tidewater.lake.deletes.DeleteIndex;
 import io.tidewater.lake.iceberg.Manifest;
 import java.util.List;
 import java.util.Map;
+
 /**
  * All the files of one version of a table with a primary key.
  *

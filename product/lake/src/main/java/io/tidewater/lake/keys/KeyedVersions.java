@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import io.tidewater.lake.commit.VersionCache.Contents;
 
 /** Lists the files of a version. Every commit needs them all, so it keeps what it has read of each manifest. Thread-safe. */
 final class KeyedVersions {
@@ -45,7 +44,8 @@ final class KeyedVersions {
     }
 
     CompletableFuture<KeyedVersion> open(TableDefinition table, List<Manifest> data, List<Manifest> deleteManifests) {
-        List<Manifest> withFiles = data.stream().filter(manifest -> manifest.files() > 0).toList();
+        List<Manifest> withFiles =
+                data.stream().filter(manifest -> manifest.files() > 0).toList();
         return LakeStore.inTurns(withFiles, manifest -> filesOf(table, manifest))
                 .thenCombine(deletes.indexOf(deleteManifests), (files, index) -> {
                     var byManifest = new LinkedHashMap<Manifest, List<KeyedFile>>();
@@ -60,12 +60,16 @@ final class KeyedVersions {
         List<KeyedFile> held = listed.getIfPresent(new Read(manifest.path(), table.schemaId()));
         return held != null
                 ? Futures.completed(held)
-                : store.fetch(store.keyOf(manifest.path())).thenApplyAsync(bytes -> read(table, manifest, bytes), executor);
+                : store.fetch(store.keyOf(manifest.path()))
+                        .thenApplyAsync(bytes -> read(table, manifest, bytes), executor);
     }
 
     /** Each of the manifest's entries must have a sequence number, or the manifest must. */
     List<KeyedFile> read(TableDefinition table, Manifest manifest, byte[] bytes) {
-        List<KeyedFile> files = KeyedFile.allOf(KeyColumns.of(table), Manifests.parse(manifest, bytes, specs.of(table)), file -> FileStamps.of(file).newest());
+        List<KeyedFile> files = KeyedFile.allOf(
+                KeyColumns.of(table),
+                Manifests.parse(manifest, bytes, specs.of(table)),
+                file -> FileStamps.of(file).newest());
         remember(table, manifest, files);
         return files;
     }

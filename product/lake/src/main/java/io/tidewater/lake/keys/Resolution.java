@@ -21,7 +21,13 @@ public interface Resolution {
     }
 
     /** The same for a later snapshot, which drops these data files. */
-    default void addRemoval(Commit commit, long id, List<Manifest> kept, List<Manifest> added, Summary summary, List<DataFile> dropped) {
+    default void addRemoval(
+            Commit commit,
+            long id,
+            List<Manifest> kept,
+            List<Manifest> added,
+            Summary summary,
+            List<DataFile> dropped) {
         commit.addSnapshot(id, kept, added, summary);
     }
 

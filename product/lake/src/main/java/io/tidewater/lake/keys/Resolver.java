@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.apache.iceberg.DataFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that some newer rows supersede, among themselves and in older files. No other class supersedes a row (rule K3).
@@ -69,9 +69,17 @@ final class Resolver {
      * @param newer at least one file, in the order of their rows
      * @param hidden gives the rows that are superseded already in an older file
      */
-    Resolver(Resources node, KeyColumns columns, KeyTable.Rule rule, List<Newer> newer, List<KeyedFile> older,
+    Resolver(
+            Resources node,
+            KeyColumns columns,
+            KeyTable.Rule rule,
+            List<Newer> newer,
+            List<KeyedFile> older,
             Function<DataFile, CompletableFuture<HiddenRows>> hidden) {
-        KeyRange range = newer.stream().map(each -> each.file.range()).reduce(KeyRange::union).orElseThrow();
+        KeyRange range = newer.stream()
+                .map(each -> each.file.range())
+                .reduce(KeyRange::union)
+                .orElseThrow();
         this.node = node;
         this.columns = columns;
         this.rule = rule;
@@ -91,14 +99,22 @@ final class Resolver {
         // A sweep's share of the keys varies by chance, and a table has twice this many slots.
         this.keysInASweep = sweeps == 1 ? (int) rows : mostKeys;
         this.largestFileBytes = columns.rowBytes()
-                * Stream.concat(newer.stream().map(Newer::file), this.older.stream()).mapToLong(KeyedFile::rows).max().orElseThrow();
-        this.filesAtOnce = Math.clamp(share / Math.max(1, largestFileBytes), 1, Math.min(MOST_FILES_AT_ONCE, newer.size() + this.older.size()));
+                * Stream.concat(newer.stream().map(Newer::file), this.older.stream())
+                        .mapToLong(KeyedFile::rows)
+                        .max()
+                        .orElseThrow();
+        this.filesAtOnce = Math.clamp(
+                share / Math.max(1, largestFileBytes),
+                1,
+                Math.min(MOST_FILES_AT_ONCE, newer.size() + this.older.size()));
     }
 
     CompletableFuture<Result> run() {
         Budget.Share lease = node.memory.shareOf(this);
         var granted = new CompletableFuture<Void>();
-        lease.ask(KeyTable.bytesFor(keysInASweep, columns.rowBytes()) + filesAtOnce * largestFileBytes, () -> granted.complete(null));
+        lease.ask(
+                KeyTable.bytesFor(keysInASweep, columns.rowBytes()) + filesAtOnce * largestFileBytes,
+                () -> granted.complete(null));
         CompletableFuture<Void> done = granted;
         for (int sweep = 0; sweep < sweeps; sweep++) {
             int own = sweep;
@@ -122,7 +138,10 @@ final class Resolver {
             CompletableFuture<Void> hasRoom = index < filesAtOnce ? Futures.done() : taken.get(index - filesAtOnce);
             CompletableFuture<Void> inTurn = index == 0 ? Futures.done() : taken.getLast();
             taken.add(hasRoom.thenCompose(_ -> node.keys.keysOf(columns, each.file.file()))
-                    .thenAcceptBothAsync(inTurn, (keys, _) -> take(table, keys, index, sweep, superseded), executorFor(each.file, newer.size(), node.executor)));
+                    .thenAcceptBothAsync(
+                            inTurn,
+                            (keys, _) -> take(table, keys, index, sweep, superseded),
+                            executorFor(each.file, newer.size(), node.executor)));
         }
         return taken.getLast()
                 .thenCompose(_ -> LakeStore.inTurns(older, filesAtOnce, file -> scan(table, file)))
@@ -146,8 +165,12 @@ final class Resolver {
                 && !table.hasAnyBetween(file.range().least(), file.range().greatest())) {
             return Futures.done();
         }
-        return node.keys.keysOf(columns, file.file())
-                .thenAcceptBothAsync(hidden.apply(file.file()), (keys, rows) -> note(file, table.scan(keys, rows.superseded())), executorFor(file, older.size(), node.executor));
+        return node.keys
+                .keysOf(columns, file.file())
+                .thenAcceptBothAsync(
+                        hidden.apply(file.file()),
+                        (keys, rows) -> note(file, table.scan(keys, rows.superseded())),
+                        executorFor(file, older.size(), node.executor));
     }
 
     private void note(KeyedFile file, BitSet superseded) {
@@ -160,7 +183,7 @@ final class Resolver {
     }
 
     /** Where to work on one of so many files. Many small ones are worth the threads, and a long chain of steps could overflow the stack. */
-static Executor executorFor(KeyedFile file, int files, Executor threads) {
+    static Executor executorFor(KeyedFile file, int files, Executor threads) {
         return file.rows() <= FEW_ROWS && files <= MOST_FILES_AT_ONCE ? Runnable::run : threads;
     }
 }

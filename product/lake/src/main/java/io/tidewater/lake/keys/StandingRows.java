@@ -1,6 +1,7 @@
 package io.tidewater.lake.keys;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.iceberg.DataFile;
-import io.tidewater.core.port.Lake.Upload;
 
 /**
  * Tells one round of maintenance, or of a removal, which rows of its version stand. The round copies only those (rule K5). In a table

@@ -1,7 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.keys.StandingRows;
-import org.apache.iceberg.PartitionSpec;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -9,6 +7,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.compat.FileSchemas;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
 
 /** Which of a round's data files go through the {@link FileRewriter}, and what a failure there means. Used once. */
 final class Compaction {
@@ -45,7 +45,9 @@ final class Compaction {
 
     private final LakeStore store;
     private final TableDefinition table;
-    private final PartitionSpec currentSpec; private final StandingRows standing; private final Plan plan;
+    private final PartitionSpec currentSpec;
+    private final StandingRows standing;
+    private final Plan plan;
     private final List<DataFile> renewed;
     private final List<DataFile> outdated;
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
@@ -54,15 +56,25 @@ final class Compaction {
     private final Map<DataFile, TidewaterException> unfit = new LinkedHashMap<>();
 
     /** @param aside the locations of files that have failed before, and so are joined with no other */
-    Compaction(LakeStore store, TableDefinition table, PartitionSpec currentSpec, StandingRows standing, List<DataFile> files, Set<String> aside) {
+    Compaction(
+            LakeStore store,
+            TableDefinition table,
+            PartitionSpec currentSpec,
+            StandingRows standing,
+            List<DataFile> files,
+            Set<String> aside) {
         this.store = store;
-        this.table = table; this.currentSpec = currentSpec; this.standing = standing;
+        this.table = table;
+        this.currentSpec = currentSpec;
+        this.standing = standing;
         this.plan = Policy.plan(
                 files.stream().filter(file -> !aside.contains(file.location())).toList(), standing::countIn);
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
                 .filter(file -> FileSchemas.idIn(file.location()) < needed
-                        || Policy.isSwollen(file) || standing.isWorn(file) || Policy.wantsPartitions(table, file)
+                        || Policy.isSwollen(file)
+                        || standing.isWorn(file)
+                        || Policy.wantsPartitions(table, file)
                         || SortMarks.lacksOrderOf(table, file.location()))
                 .toList();
         this.renewed = Policy.filesToRenew(outdated, plan);
@@ -146,7 +158,11 @@ final class Compaction {
             return Futures.done();
         }
         return (isHeld ? CompletableFuture.completedFuture(held(file)) : OpenFile.withFooter(store, file))
-                .thenComposeAsync(open -> Policy.wantsPartitions(table, file) ? rewriter.partition(open, currentSpec) : rewriter.rewrite(List.of(open)), executor)
+                .thenComposeAsync(
+                        open -> Policy.wantsPartitions(table, file)
+                                ? rewriter.partition(open, currentSpec)
+                                : rewriter.rewrite(List.of(open)),
+                        executor)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             contents.remove(file.location());

@@ -1,20 +1,17 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.api.table.Sorting;
-import io.tidewater.lake.keys.StandingRows;
-import io.tidewater.lake.merge.PartitionSorter;
-import java.util.Objects;
-import org.apache.iceberg.PartitionSpec;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Sorting;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.compat.FileSchemas;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.lake.merge.DataFileEncoder;
+import io.tidewater.lake.merge.PartitionSorter;
 import io.tidewater.lake.merge.RowSorter;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.object.RawBytes;
@@ -25,10 +22,11 @@ import io.tidewater.parquet.RowGroupReader;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +40,17 @@ final class FileRewriter {
     private static final long HELD_BYTES = 16 << 20;
 
     /** @param standing absent if every row stands */
-private record Rows(Stamps stamps, @Nullable BitSet standing) {}
+    private record Rows(Stamps stamps, @Nullable BitSet standing) {}
 
-private final TableDefinition table; private final StandingRows standing;
+    private final TableDefinition table;
+    private final StandingRows standing;
     private final DataFileEncoder encoder;
     private final Sink sink;
     private final Executor executor;
 
     FileRewriter(TableDefinition table, StandingRows standing, DataFileEncoder encoder, Sink sink, Executor executor) {
-        this.table = table; this.standing = standing;
+        this.table = table;
+        this.standing = standing;
         this.encoder = encoder;
         this.sink = sink;
         this.executor = executor;
@@ -78,18 +78,27 @@ private final TableDefinition table; private final StandingRows standing;
     }
 
     private CompletableFuture<Void> rewrite(List<OpenFile> files, @Nullable BitSet only, @Nullable PartitionSpec spec) {
-        return LakeStore.inTurns(files, this::rowsOf).thenComposeAsync(each -> {
-            Stamps stamps = Stamps.concat(each.stream().map(Rows::stamps).toList());
-            BitSet rows = chosenAmong(each, only);
-            FileSchemas.Shape shape = shapeOf(files);
-            return copy(files, shape.filled(), new ChosenRows(rows), targetFor(files, shape, rows == null ? stamps : stamps.select(rows), spec));
-        }, executor);
+        return LakeStore.inTurns(files, this::rowsOf)
+                .thenComposeAsync(
+                        each -> {
+                            Stamps stamps = Stamps.concat(
+                                    each.stream().map(Rows::stamps).toList());
+                            BitSet rows = chosenAmong(each, only);
+                            FileSchemas.Shape shape = shapeOf(files);
+                            return copy(
+                                    files,
+                                    shape.filled(),
+                                    new ChosenRows(rows),
+                                    targetFor(files, shape, rows == null ? stamps : stamps.select(rows), spec));
+                        },
+                        executor);
     }
 
     private CompletableFuture<Rows> rowsOf(OpenFile file) {
         return file.fetchStamps()
                 .thenApplyAsync(Supplier::get, executor)
-                .thenCompose(stamps -> standing.toCopy(file.file(), stamps).thenApply(rows -> new Rows(stamps, rows.orElse(null))));
+                .thenCompose(stamps ->
+                        standing.toCopy(file.file(), stamps).thenApply(rows -> new Rows(stamps, rows.orElse(null))));
     }
 
     /** Counts the files' rows through, one file after another. Null stands for all of them. */
@@ -110,28 +119,37 @@ private final TableDefinition table; private final StandingRows standing;
         return chosen;
     }
 
-    private RewriteTarget targetFor(List<OpenFile> files, FileSchemas.Shape shape, Stamps stamps, @Nullable PartitionSpec spec) {
+    private RewriteTarget targetFor(
+            List<OpenFile> files, FileSchemas.Shape shape, Stamps stamps, @Nullable PartitionSpec spec) {
         Sorting sorting = table.rules().sorting();
         if (spec != null) {
             return new RewriteTarget.Partitioned(
                     new PartitionSorter(spec, sorting, shape.filled(), stamps),
                     label -> encoder.beginPart(label, shape, stamps, sorting.id()));
         }
-        DataFileEncoder.Output output = encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps, sorting.id());
-        boolean inOrder = sorting.id() == 0 || (files.size() == 1 && !SortMarks.lacksOrderOf(table, files.getFirst().key()));
-        return inOrder ? new RewriteTarget.Straight(output) : new RewriteTarget.Sorted(new RowSorter(sorting, shape.filled(), stamps), output);
+        DataFileEncoder.Output output =
+                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps, sorting.id());
+        boolean inOrder = sorting.id() == 0
+                || (files.size() == 1
+                        && !SortMarks.lacksOrderOf(table, files.getFirst().key()));
+        return inOrder
+                ? new RewriteTarget.Straight(output)
+                : new RewriteTarget.Sorted(new RowSorter(sorting, shape.filled(), stamps), output);
     }
 
     private CompletableFuture<Void> copy(List<OpenFile> files, Schema filled, ChosenRows chosen, RewriteTarget target) {
         CompletableFuture<Void> added = storeHeld();
         for (OpenFile file : files) {
-            added = added.thenComposeAsync(_ -> addRows(file, file.parseFooter().rowGroups(filled), chosen, target), executor);
+            added = added.thenComposeAsync(
+                    _ -> addRows(file, file.parseFooter().rowGroups(filled), chosen, target), executor);
         }
-        return added.thenComposeAsync(_ -> write(target.drain()), executor).thenRunAsync(target::end, executor).whenComplete((_, failure) -> {
-            if (failure != null) {
-                target.abandon();
-            }
-        });
+        return added.thenComposeAsync(_ -> write(target.drain()), executor)
+                .thenRunAsync(target::end, executor)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        target.abandon();
+                    }
+                });
     }
 
     private FileSchemas.Shape shapeOf(List<OpenFile> files) {
@@ -145,15 +163,18 @@ private final TableDefinition table; private final StandingRows standing;
                                 .toList());
     }
 
-    private CompletableFuture<Void> addRows(OpenFile file, Iterator<RowGroupReader> groups, ChosenRows chosen, RewriteTarget target) {
+    private CompletableFuture<Void> addRows(
+            OpenFile file, Iterator<RowGroupReader> groups, ChosenRows chosen, RewriteTarget target) {
         if (!groups.hasNext()) {
             return Futures.done();
         }
         RowGroupReader group = groups.next();
         ChosenRows own = chosen.next(group.rowCount());
-        CompletableFuture<Void> written = own.areNone() || (own.areAll() && mayCopyFrom(file) && target.tryCopy(group, file.tail()))
+        CompletableFuture<Void> written = own.areNone()
+                        || (own.areAll() && mayCopyFrom(file) && target.tryCopy(group, file.tail()))
                 ? Futures.done()
-                : file.fetch(group, Runnable::run).thenAcceptAsync(batches -> target.take(Iterators.map(batches.get(), own::among)), executor);
+                : file.fetch(group, Runnable::run)
+                        .thenAcceptAsync(batches -> target.take(Iterators.map(batches.get(), own::among)), executor);
         return written.thenCompose(_ -> target.isFull() ? write(target.drain()) : storeHeld())
                 .thenCompose(_ -> sink.giveWay())
                 .thenComposeAsync(_ -> addRows(file, groups, chosen, target), executor);

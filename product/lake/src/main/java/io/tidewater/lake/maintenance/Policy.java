@@ -1,13 +1,12 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.compat.DisputedPartitions;
-import io.tidewater.lake.keys.StandingRows;
-import io.tidewater.lake.merge.DataFileEncoder;
-import java.util.function.ToLongFunction;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
+import io.tidewater.lake.keys.StandingRows;
+import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.RawBytes;
 import io.tidewater.lake.object.SortMarks;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,8 +29,8 @@ public final class Policy {
 
     private static final int MAX_COMMITS_PER_ROUND = 16;
 
-/** With a primary key, each small file costs every commit a scan and mostly a delete file, so they are joined sooner. */
-private static final int KEYED_COMMITS_PER_ROUND = 3;
+    /** With a primary key, each small file costs every commit a scan and mostly a delete file, so they are joined sooner. */
+    private static final int KEYED_COMMITS_PER_ROUND = 3;
 
     /** A file of either size costs a reader far more to read than to open, and is left alone. */
     private static final long SMALL_BYTES = 16 << 20;
@@ -67,8 +67,10 @@ private static final int KEYED_COMMITS_PER_ROUND = 3;
 
     /** The period differs by table, so that tables created together do not fall due together. Merges count as well as commits, since each leaves its own files however many share a version. */
     public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
-        int period = table.primaryKey() != null ? KEYED_COMMITS_PER_ROUND : MIN_COMMITS_PER_ROUND
-                + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
+        int period = table.primaryKey() != null
+                ? KEYED_COMMITS_PER_ROUND
+                : MIN_COMMITS_PER_ROUND
+                        + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
         return merges >= period * table.tablets()
                 || hasWorkLeft(table, manifests)
                 || unsorted(table, manifests).stream().mapToLong(Manifest::rows).sum() >= UNSORTED_ROWS
@@ -99,7 +101,8 @@ private static final int KEYED_COMMITS_PER_ROUND = 3;
     }
 
     /** What a round only lists again, before any is folded: stale manifests, or ones that would outgrow a round. */
-    static List<Manifest> manifestsToRelist(TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
+    static List<Manifest> manifestsToRelist(
+            TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
         List<Manifest> stale = StaleManifests.among(all, table);
         List<Manifest> wanted = stale.isEmpty()
                 ? manifestsToFold(table, all, worn, nowMillis).stream()
@@ -130,7 +133,8 @@ private static final int KEYED_COMMITS_PER_ROUND = 3;
     }
 
     /** {@link Shelves} that are due, or else the working manifest, the oldest fresh ones that fit in a round, and one with outdated or else unsorted files if those have none. */
-    static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
+    static List<Manifest> manifestsToFold(
+            TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
         List<Manifest> shelves = Shelves.toFold(all);
         if (!shelves.isEmpty()) {
             return Stream.concat(
@@ -163,7 +167,8 @@ private static final int KEYED_COMMITS_PER_ROUND = 3;
     }
 
     /** A round that fails leaves no trace, so the time draws among those set aside, lest one keep the rest waiting. */
-    private static List<Manifest> nextToRenew(TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
+    private static List<Manifest> nextToRenew(
+            TableDefinition table, List<Manifest> all, List<Manifest> worn, long nowMillis) {
         return Stream.of(all.stream().filter(manifest -> !isAside(manifest)).toList(), all)
                 .flatMap(some -> Stream.of(StaleManifests.withOutdatedFiles(some, table), unsorted(table, some), worn))
                 .filter(some -> !some.isEmpty())
@@ -175,17 +180,24 @@ private static final int KEYED_COMMITS_PER_ROUND = 3;
     }
 
     /** The manifests with a file that is to be rewritten only because the table has a primary key. Those that were set aside stay there. */
-static List<Manifest> worn(TableDefinition table, StandingRows standing) {
-return standing.manifestsWith(file -> standing.isWorn(file) || wantsPartitions(table, file)).stream().filter(manifest -> !isAside(manifest)).toList();
-}
+    static List<Manifest> worn(TableDefinition table, StandingRows standing) {
+        return standing.manifestsWith(file -> standing.isWorn(file) || wantsPartitions(table, file)).stream()
+                .filter(manifest -> !isAside(manifest))
+                .toList();
+    }
 
-/** A table with a primary key merges its rows without partitions (rule K2). A file gets them once it is large. */
-static boolean wantsPartitions(TableDefinition table, DataFile file) {
-return table.primaryKey() != null && !table.partitionBy().isEmpty() && file.specId() == DisputedPartitions.SPEC_ID && !isSmall(file)
- && file.location().indexOf(DataFileEncoder.PARTED, file.location().lastIndexOf('/')) < 0;
-}
+    /** A table with a primary key merges its rows without partitions (rule K2). A file gets them once it is large. */
+    static boolean wantsPartitions(TableDefinition table, DataFile file) {
+        return table.primaryKey() != null
+                && !table.partitionBy().isEmpty()
+                && file.specId() == DisputedPartitions.SPEC_ID
+                && !isSmall(file)
+                && file.location()
+                                .indexOf(DataFileEncoder.PARTED, file.location().lastIndexOf('/'))
+                        < 0;
+    }
 
-static boolean isAside(Manifest manifest) {
+    static boolean isAside(Manifest manifest) {
         return manifest.path().indexOf(ASIDE, manifest.path().lastIndexOf('/')) >= 0;
     }
 
@@ -229,9 +241,8 @@ static boolean isAside(Manifest manifest) {
         var budget = new Budget();
         boolean cutShort = false;
         for (List<DataFile> small : partitions.values()) {
-            var ascending = small.stream()
-                    .sorted(Comparator.comparingLong(rowsOf))
-                    .toList();
+            var ascending =
+                    small.stream().sorted(Comparator.comparingLong(rowsOf)).toList();
             int affordable = joinable(ascending.subList(0, budget.covers(ascending)), rowsOf);
             cutShort |= affordable < joinable(ascending, rowsOf);
             if (affordable > 0) {

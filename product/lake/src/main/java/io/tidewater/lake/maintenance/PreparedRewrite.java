@@ -1,7 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.keys.Moves;
-import io.tidewater.lake.keys.Resolution;
 import static java.util.stream.Collectors.toSet;
 
 import io.tidewater.api.error.ErrorCode;
@@ -17,6 +15,8 @@ import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.keys.Moves;
+import io.tidewater.lake.keys.Resolution;
 import java.util.List;
 import java.util.Set;
 
@@ -40,7 +40,9 @@ public record PreparedRewrite(
         Amount removed,
         Amount added,
         List<String> replacedKeys,
-        History.Change history, Moves moves, boolean more)
+        History.Change history,
+        Moves moves,
+        boolean more)
         implements Rewrite {
     /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
     public Version finish(Commit commit, TableDefinition table) {
@@ -82,10 +84,15 @@ public record PreparedRewrite(
         }
         // A purge may leave one snapshot, which cannot both stand for those that have gone and be the current one.
         if (!oldManifests.isEmpty() || (commit.sequence() > 1 && history.firstSequence() == commit.sequence())) {
-            keys.addSnapshot(commit, 
-                    snapshotId, kept, newManifests, commit.parentSummary().afterRewrite(added, removed, replacedKeys));
+            keys.addSnapshot(
+                    commit,
+                    snapshotId,
+                    kept,
+                    newManifests,
+                    commit.parentSummary().afterRewrite(added, removed, replacedKeys));
         }
-        commit.apply(history); keys.keepHistory(commit);
+        commit.apply(history);
+        keys.keepHistory(commit);
         return true;
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.lake.merge.DataFileEncoder.Output;
 import io.tidewater.lake.merge.PartitionSorter;
 import io.tidewater.lake.merge.RowSorter;
 import io.tidewater.parquet.RowGroupReader;
@@ -10,7 +11,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.lake.merge.DataFileEncoder.Output;
 
 /** Where a {@link FileRewriter} puts the rows that it has read: straight into a file, or through a sorter. Used once. */
 sealed interface RewriteTarget {
@@ -41,25 +41,37 @@ sealed interface RewriteTarget {
     /** The rows keep their order. */
     record Straight(Output output) implements RewriteTarget {
         @Override
-        public boolean tryCopy(RowGroupReader group, byte[] file) { return output.tryCopy(group, file); }
+        public boolean tryCopy(RowGroupReader group, byte[] file) {
+            return output.tryCopy(group, file);
+        }
 
         @Override
-        public void take(Iterator<RowBatch> rows) { output.write(rows); }
+        public void take(Iterator<RowBatch> rows) {
+            output.write(rows);
+        }
 
         @Override
-        public void end() { output.end(); }
+        public void end() {
+            output.end();
+        }
 
         @Override
-        public void abandon() { output.abandon(); }
+        public void abandon() {
+            output.abandon();
+        }
     }
 
     /** The rows take the table's order. */
     record Sorted(RowSorter sorter, Output output) implements RewriteTarget {
         @Override
-        public void take(Iterator<RowBatch> rows) { sorter.add(rows); }
+        public void take(Iterator<RowBatch> rows) {
+            sorter.add(rows);
+        }
 
         @Override
-        public boolean isFull() { return sorter.isFull(); }
+        public boolean isFull() {
+            return sorter.isFull();
+        }
 
         @Override
         public Iterator<Long> drain() {
@@ -70,10 +82,14 @@ sealed interface RewriteTarget {
         }
 
         @Override
-        public void end() { output.end(); }
+        public void end() {
+            output.end();
+        }
 
         @Override
-        public void abandon() { output.abandon(); }
+        public void abandon() {
+            output.abandon();
+        }
     }
 
     /** Each partition's rows get files of their own. */
@@ -91,10 +107,14 @@ sealed interface RewriteTarget {
         }
 
         @Override
-        public void take(Iterator<RowBatch> rows) { sorter.add(rows); }
+        public void take(Iterator<RowBatch> rows) {
+            sorter.add(rows);
+        }
 
         @Override
-        public boolean isFull() { return sorter.isFull(); }
+        public boolean isFull() {
+            return sorter.isFull();
+        }
 
         @Override
         public Iterator<Long> drain() {

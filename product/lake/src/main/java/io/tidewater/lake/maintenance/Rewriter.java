@@ -1,8 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.keys.Moves;
-import io.tidewater.lake.keys.PrimaryKeys;
-import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
@@ -22,6 +19,9 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.keys.Moves;
+import io.tidewater.lake.keys.PrimaryKeys;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
 import java.util.ArrayList;
@@ -43,10 +43,12 @@ public final class Rewriter {
     private final LakeStore store;
     private final Manifests manifests;
     private final History history;
-    private final PrimaryKeys keys; private final Executor executor;
+    private final PrimaryKeys keys;
+    private final Executor executor;
     private final Budget relisting = new Budget(Policy.RELISTED_AT_ONCE_BYTES, 0);
 
-    public Rewriter(LakeStore store, Manifests manifests, History history, PrimaryKeys keys, Executor executor) { this.keys = keys;
+    public Rewriter(LakeStore store, Manifests manifests, History history, PrimaryKeys keys, Executor executor) {
+        this.keys = keys;
         this.store = store;
         this.manifests = manifests;
         this.history = history;
@@ -54,7 +56,13 @@ public final class Rewriter {
     }
 
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, TableSpecs specs, Contents base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
+            TableDefinition table,
+            TableSpecs specs,
+            Contents base,
+            String keyPrefix,
+            long nowMillis,
+            long surelyMillis,
+            Sink sink) {
         Metadata metadata = base.parseMetadata();
         if (table.schemaId() < metadata.currentSchemaId()) {
             throw new TidewaterException(
@@ -64,12 +72,16 @@ public final class Rewriter {
             List<Manifest> worn = Policy.worn(table, standing);
             List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests(), worn, nowMillis);
             if (!relisted.isEmpty()) {
-                return relist(table, specs, metadata, relisted, keyPrefix, nowMillis, sink).thenApply(round -> round);
+                return relist(table, specs, metadata, relisted, keyPrefix, nowMillis, sink)
+                        .thenApply(round -> round);
             }
             List<Manifest> folded = Policy.manifestsToFold(table, base.manifests(), worn, nowMillis);
             var round = new Round(table, specs, standing, metadata, folded, keyPrefix, nowMillis);
-            boolean leavesWork = !folded.containsAll(Policy.unsorted(table, base.manifests())) || !folded.containsAll(worn);
-            return manifests.fetch(folded, specs).thenComposeAsync(fetched -> round.run(fetched, leavesWork, sink), executor);
+            boolean leavesWork =
+                    !folded.containsAll(Policy.unsorted(table, base.manifests())) || !folded.containsAll(worn);
+            return manifests
+                    .fetch(folded, specs)
+                    .thenComposeAsync(fetched -> round.run(fetched, leavesWork, sink), executor);
         });
     }
 
@@ -95,13 +107,16 @@ public final class Rewriter {
                         Amount.of(List.of()),
                         Amount.of(List.of()),
                         keysOfManifests(old),
-                        History.Change.none(metadata), Moves.NONE,
+                        History.Change.none(metadata),
+                        Moves.NONE,
                         true));
     }
 
     private final class Round {
         private final TableDefinition table;
-        private final TableSpecs specs; private final PartitionSpec spec; private final StandingRows standing;
+        private final TableSpecs specs;
+        private final PartitionSpec spec;
+        private final StandingRows standing;
         private final Metadata metadata;
         private final List<Manifest> folded;
         private final String keyPrefix;
@@ -112,12 +127,19 @@ public final class Rewriter {
         private boolean leavesWork;
 
         Round(
-                TableDefinition table, TableSpecs specs, StandingRows standing, Metadata metadata,
+                TableDefinition table,
+                TableSpecs specs,
+                StandingRows standing,
+                Metadata metadata,
                 List<Manifest> folded,
                 String keyPrefix,
                 long nowMillis) {
             this.table = table;
-            this.specs = specs; this.spec = folded.isEmpty() ? specs.current() : specs.byId(folded.getFirst().partitionSpecId()); this.standing = standing;
+            this.specs = specs;
+            this.spec = folded.isEmpty()
+                    ? specs.current()
+                    : specs.byId(folded.getFirst().partitionSpecId());
+            this.standing = standing;
             this.metadata = metadata;
             this.folded = folded;
             this.keyPrefix = keyPrefix;
@@ -125,7 +147,8 @@ public final class Rewriter {
             this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersNeedRewriting, Sink sink) { leavesWork = othersNeedRewriting;
+        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersNeedRewriting, Sink sink) {
+            leavesWork = othersNeedRewriting;
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
@@ -137,13 +160,23 @@ public final class Rewriter {
                             history.tidy(metadata, keyPrefix, nowMillis),
                             (_, tidied) -> compaction
                                     .run(encoder, sink, executor)
-                                    .thenCompose(compacted -> standing.moved(compacted.removed(), manifests.describe(specs, compacted.added().files()), compacted.added().uploads()).thenApply(moves -> fold(entries, files, compacted, moves, tidied))),
+                                    .thenCompose(compacted -> standing.moved(
+                                                    compacted.removed(),
+                                                    manifests.describe(
+                                                            specs,
+                                                            compacted.added().files()),
+                                                    compacted.added().uploads())
+                                            .thenApply(moves -> fold(entries, files, compacted, moves, tidied))),
                             executor)
                     .thenCompose(rewrite -> rewrite);
         }
 
         private Rewrite fold(
-                Entries entries, List<DataFile> files, Compaction.Result compacted, Moves moves, History.Change tidied) {
+                Entries entries,
+                List<DataFile> files,
+                Compaction.Result compacted,
+                Moves moves,
+                History.Change tidied) {
             List<DataFile> removed = compacted.removed();
             if (!compacted.unfit().isEmpty()
                     && removed.isEmpty()
@@ -162,7 +195,8 @@ public final class Rewriter {
             working.removeAll(new HashSet<>(removed));
             working.removeAll(compacted.unfit().keySet());
             added.stream().filter(file -> file.specId() == spec.specId()).forEach(working::add);
-leavesWork |= working.stream().anyMatch(file -> standing.isWorn(file) || Policy.wantsPartitions(table, file));
+            leavesWork |=
+                    working.stream().anyMatch(file -> standing.isWorn(file) || Policy.wantsPartitions(table, file));
             int perManifest = Policy.filesPerManifest(table, folded);
             boolean ofShelves = !folded.isEmpty() && folded.getFirst().is(Kind.SHELF);
             // Files that are waiting for the next round must not be settled before it.
@@ -176,10 +210,16 @@ leavesWork |= working.stream().anyMatch(file -> standing.isWorn(file) || Policy.
                     ofShelves ? shelvedAgain(leaving, perManifest, compacted.more()) : placesOf(leaving, perManifest)) {
                 write(all, shelf.files(), List.of(), shelf.kind(), oldestSchemaOf(shelf.files()), shelf.stem());
             }
-            // Files that have just got their partitions go to the current spec, as a commit's would in a table without a key.
-List<DataFile> parted = added.stream().filter(file -> file.specId() != spec.specId()).toList();
-if (!parted.isEmpty()) { write(all, parted, List.of(), Kind.FRESH, table.schemaId()); }
-if (!compacted.unfit().isEmpty()) { List<DataFile> unfit = List.copyOf(compacted.unfit().keySet());
+            // Files that have just got their partitions go to the current spec, as a commit's would in a table without
+            // a key.
+            List<DataFile> parted = added.stream()
+                    .filter(file -> file.specId() != spec.specId())
+                    .toList();
+            if (!parted.isEmpty()) {
+                write(all, parted, List.of(), Kind.FRESH, table.schemaId());
+            }
+            if (!compacted.unfit().isEmpty()) {
+                List<DataFile> unfit = List.copyOf(compacted.unfit().keySet());
                 write(all, unfit, List.of(), Kind.SETTLED, oldestSchemaOf(unfit), Policy.ASIDE);
             }
             // A removed file's entry is as long as any, and a round may remove several manifests' worth.
@@ -191,7 +231,8 @@ if (!compacted.unfit().isEmpty()) { List<DataFile> unfit = List.copyOf(compacted
                 write(all, working, apart ? List.of() : removed, Kind.WORKING, oldestSchemaOf(working));
             }
             var uploads = new ArrayList<>(compacted.added().uploads());
-            written.forEach(manifest -> uploads.add(manifest.upload())); written.forEach(standing::noteListed);
+            written.forEach(manifest -> uploads.add(manifest.upload()));
+            written.forEach(standing::noteListed);
             uploads.addAll(tidied.uploads());
             var replaced = new ArrayList<>(keysOf(removed));
             replaced.addAll(keysOfManifests(folded));
@@ -206,7 +247,8 @@ if (!compacted.unfit().isEmpty()) { List<DataFile> unfit = List.copyOf(compacted
                     Amount.of(removed),
                     Amount.of(added),
                     replaced,
-                    tidied, moves,
+                    tidied,
+                    moves,
                     // Shelves may have taken the turn of a round that was due for another reason.
                     compacted.more() || ofShelves || leavesWork);
         }
@@ -248,8 +290,9 @@ if (!compacted.unfit().isEmpty()) { List<DataFile> unfit = List.copyOf(compacted
                     file -> gone.contains(file.location())
                             ? ManifestEntry.replaced(file, snapshotId)
                             : liveEntryOf(file));
-            PartitionSpec own = live.isEmpty() ? spec : specs.byId(live.getFirst().specId());
-written.add(manifests.write(own, entries, kind, fileSchemaId, keyPrefix + written.size() + stem));
+            PartitionSpec own =
+                    live.isEmpty() ? spec : specs.byId(live.getFirst().specId());
+            written.add(manifests.write(own, entries, kind, fileSchemaId, keyPrefix + written.size() + stem));
         }
 
         private ManifestEntry liveEntryOf(DataFile file) {

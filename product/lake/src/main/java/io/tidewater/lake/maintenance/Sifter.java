@@ -1,9 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.keys.Moves;
-import io.tidewater.lake.keys.PrimaryKeys;
-import io.tidewater.lake.keys.Resolution;
-import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -26,6 +22,10 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.keys.Moves;
+import io.tidewater.lake.keys.PrimaryKeys;
+import io.tidewater.lake.keys.Resolution;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;
@@ -79,10 +79,12 @@ public final class Sifter {
     private final LakeStore store;
     private final Manifests manifests;
     private final History history;
-    private final PrimaryKeys primaryKeys; private final Rewriter relister;
+    private final PrimaryKeys primaryKeys;
+    private final Rewriter relister;
     private final Executor executor;
 
-    public Sifter(LakeStore store, Manifests manifests, History history, PrimaryKeys keys, Executor executor) { this.primaryKeys = keys;
+    public Sifter(LakeStore store, Manifests manifests, History history, PrimaryKeys keys, Executor executor) {
+        this.primaryKeys = keys;
         this.store = store;
         this.manifests = manifests;
         this.history = history;
@@ -111,7 +113,19 @@ public final class Sifter {
                                                 table, specs, base.parseMetadata(), stale, keyPrefix, nowMillis, sink)
                                         .thenApply(relisted -> new PreparedRemoval(relisted, List.of()));
                             }
-                            return primaryKeys.standingRows(table, base, 0, executor).thenCompose(standing -> new Round(table, specs, base.parseMetadata(), standing, removal, reach, keyPrefix, nowMillis, sink).run(base.manifests()));
+                            return primaryKeys
+                                    .standingRows(table, base, 0, executor)
+                                    .thenCompose(standing -> new Round(
+                                                    table,
+                                                    specs,
+                                                    base.parseMetadata(),
+                                                    standing,
+                                                    removal,
+                                                    reach,
+                                                    keyPrefix,
+                                                    nowMillis,
+                                                    sink)
+                                            .run(base.manifests()));
                         },
                         executor);
     }
@@ -140,7 +154,8 @@ public final class Sifter {
         private final TableDefinition table;
         private final TableSpecs specs;
         private final Metadata metadata;
-        private final StandingRows standing; private final Removal removal;
+        private final StandingRows standing;
+        private final Removal removal;
         private final Reach reach;
         private final String keyPrefix;
 
@@ -151,7 +166,8 @@ public final class Sifter {
         private final List<PreparedRemoval.Doomed> doomed = new ArrayList<>();
         private final List<String> stored = new ArrayList<>();
         private final List<String> replacedKeys = new ArrayList<>();
-        private Moves moves = Moves.NONE; private Amount removed = Amount.NONE;
+        private Moves moves = Moves.NONE;
+        private Amount removed = Amount.NONE;
         private Amount added = Amount.NONE;
         private Amount spent = Amount.NONE;
         private long manifestBytes;
@@ -162,7 +178,9 @@ public final class Sifter {
         Round(
                 TableDefinition table,
                 TableSpecs specs,
-                Metadata metadata, StandingRows standing, Removal removal,
+                Metadata metadata,
+                StandingRows standing,
+                Removal removal,
                 Reach reach,
                 String keyPrefix,
                 long nowMillis,
@@ -170,7 +188,8 @@ public final class Sifter {
             this.table = table;
             this.specs = specs;
             this.metadata = metadata;
-            this.standing = standing; this.removal = removal;
+            this.standing = standing;
+            this.removal = removal;
             this.reach = reach;
             this.keyPrefix = keyPrefix;
 
@@ -201,7 +220,8 @@ public final class Sifter {
                                     removed,
                                     added,
                                     replacedKeys,
-                                    History.Change.none(metadata), moves,
+                                    History.Change.none(metadata),
+                                    moves,
                                     more),
                             doomed));
         }
@@ -343,7 +363,9 @@ public final class Sifter {
                     doomed.add(new PreparedRemoval.Doomed(newManifests.getLast(), ownSpec, dropped));
                     spent = spent.plus(new Amount(dropped.size(), 0, 0));
                 }
-                return sink.store(uploads).thenCompose(_ -> standing.moved(inputs, manifests.describe(specs, made), List.of())).thenAccept(moved -> moves = moves.plus(moved));
+                return sink.store(uploads)
+                        .thenCompose(_ -> standing.moved(inputs, manifests.describe(specs, made), List.of()))
+                        .thenAccept(moved -> moves = moves.plus(moved));
             }
 
             /** The others stay listed for the next round, but a replacement has only this one. */
@@ -386,7 +408,8 @@ public final class Sifter {
                             stem + "_" + uploads.size() + (kind == Kind.SHELF ? sort.shelf : ""));
                     newManifests.add(written.manifest());
                     stored.add(written.upload().key());
-                    uploads.add(written.upload()); standing.noteListed(written);
+                    uploads.add(written.upload());
+                    standing.noteListed(written);
                 }
             }
         }
@@ -398,7 +421,12 @@ public final class Sifter {
      * the first snapshot with no trace of the rows.
      */
     public boolean apply(
-            PreparedRemoval removal, Commit commit, TableDefinition table, Resolution resolution, String keyPrefix, long nowMillis) {
+            PreparedRemoval removal,
+            Commit commit,
+            TableDefinition table,
+            Resolution resolution,
+            String keyPrefix,
+            long nowMillis) {
         if (!removal.split().applyTo(commit, table, resolution)) {
             return false;
         }
@@ -409,7 +437,8 @@ public final class Sifter {
         long deleteId = SnapshotIds.ofStepFrom(commit.parent(), listedAt + 1, nowMillis);
         var kept = new ArrayList<>(commit.manifests());
         var notices = new ArrayList<Manifest>();
-        var keys = new ArrayList<String>(); var dropped = new ArrayList<DataFile>();
+        var keys = new ArrayList<String>();
+        var dropped = new ArrayList<DataFile>();
         for (PreparedRemoval.Doomed some : removal.doomed()) {
             List<DataFile> files =
                     some.entries().stream().map(ManifestEntry::file).toList();
@@ -426,7 +455,8 @@ public final class Sifter {
             commit.include(notice.upload());
             notices.add(notice.manifest());
         }
-        resolution.addRemoval(commit, deleteId, kept, notices, commit.parentSummary().afterDelete(Amount.of(dropped), keys), dropped);
+        resolution.addRemoval(
+                commit, deleteId, kept, notices, commit.parentSummary().afterDelete(Amount.of(dropped), keys), dropped);
         commit.addSnapshot(
                 SnapshotIds.ofStepFrom(commit.parent(), listedAt + 2, nowMillis),
                 kept,

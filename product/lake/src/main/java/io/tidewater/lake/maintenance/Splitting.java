@@ -1,7 +1,5 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.lake.keys.StandingRows;
-import java.util.stream.Stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -11,6 +9,7 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Removal;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.lake.maintenance.RowFinder.Share;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -36,7 +36,8 @@ final class Splitting {
     private record Side(DataFileEncoder encoder, FileRewriter rewriter) {}
 
     private final LakeStore store;
-    private final StandingRows standing; private final Removal removal;
+    private final StandingRows standing;
+    private final Removal removal;
     private final RowFinder finder;
     private final RowFinder pressing;
     private final Sink sink;
@@ -49,12 +50,15 @@ final class Splitting {
     Splitting(
             LakeStore store,
             TableDefinition table,
-            PartitionSpec spec, StandingRows standing, Removal removal,
+            PartitionSpec spec,
+            StandingRows standing,
+            Removal removal,
             String keyPrefix,
             Sink sink,
             Executor executor) {
         this.store = store;
-        this.standing = standing; this.removal = removal;
+        this.standing = standing;
+        this.removal = removal;
         this.finder = new RowFinder(TableSpecs.only(spec), removal.rows(), sink::giveWay, executor);
         this.pressing = new RowFinder(TableSpecs.only(spec), removal.pressing(), sink::giveWay, executor);
         this.sink = sink;
@@ -83,7 +87,9 @@ final class Splitting {
     private Share doomedShareOf(DataFile file) {
         String damaged = removal.damagedFile();
         if (damaged != null) {
-            return objectsOf(file).stream().anyMatch(location -> damaged.equals(location) || damaged.equals(store.keyOf(location))) ? Share.UNKNOWN
+            return objectsOf(file).stream()
+                            .anyMatch(location -> damaged.equals(location) || damaged.equals(store.keyOf(location)))
+                    ? Share.UNKNOWN
                     : Share.NONE;
         }
         FileStamps stamps = FileStamps.of(file);
@@ -147,23 +153,27 @@ final class Splitting {
     }
 
     /** Without its delete file, nobody can tell which of a data file's rows stand. */
-private List<String> objectsOf(DataFile file) { return Stream.concat(Stream.of(file.location()), standing.deleteFileOf(file).stream()).toList(); }
+    private List<String> objectsOf(DataFile file) {
+        return Stream.concat(Stream.of(file.location()), standing.deleteFileOf(file).stream())
+                .toList();
+    }
 
-/** Dooms all of a file's rows, but only once a reading of it has failed. */
+    /** Dooms all of a file's rows, but only once a reading of it has failed. */
     private CompletableFuture<Found> giveUp(DataFile file) {
         String key = store.keyOf(file.location());
-        return store.fetchAll(objectsOf(file).stream().map(store::keyOf).toList()).handle((_, failure) -> {
-            if (failure == null) {
-                throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST, key + " is not damaged, so its rows were not given up");
-            }
-            if (TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
-                throw TidewaterException.from(failure);
-            }
-            var all = new BitSet();
-            all.set(0, Math.toIntExact(file.recordCount()));
-            return new Found(file, all);
-        });
+        return store.fetchAll(objectsOf(file).stream().map(store::keyOf).toList())
+                .handle((_, failure) -> {
+                    if (failure == null) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_REQUEST, key + " is not damaged, so its rows were not given up");
+                    }
+                    if (TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
+                        throw TidewaterException.from(failure);
+                    }
+                    var all = new BitSet();
+                    all.set(0, Math.toIntExact(file.recordCount()));
+                    return new Found(file, all);
+                });
     }
 
     /** A file that is read whole has its checksum checked, and its untouched row groups copied. */

@@ -42,7 +42,8 @@ final class Widths {
             List<Input> alike =
                     left.stream().filter(input -> input.width <= 2 * narrowest).toList();
             left.removeIf(input -> input.width <= 2 * narrowest);
-            groups.addAll(Policy.plan(alike.stream().map(Input::file).toList(), rowsOf).groups());
+            groups.addAll(Policy.plan(alike.stream().map(Input::file).toList(), rowsOf)
+                    .groups());
         }
         return groups;
     }

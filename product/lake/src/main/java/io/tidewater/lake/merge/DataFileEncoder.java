@@ -43,9 +43,9 @@ public final class DataFileEncoder {
     private static final long LEAST_SORTED_GROUP_ROWS = 16 << 10;
 
     /** In the name of a file whose rows have been sorted into partitions. If it has none, its rows are of no partition. */
-public static final String PARTED = "-parted";
+    public static final String PARTED = "-parted";
 
-private final PartitionSpec spec;
+    private final PartitionSpec spec;
     private final String stem;
     private final int schemaId;
     private final List<DataFile> files = new ArrayList<>();
@@ -63,10 +63,13 @@ private final PartitionSpec spec;
 
     /** For rows that are all known to have these partition values, and these stamps, and that will be written in this order or 0. One output must end before the next begins. */
     public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps, int orderId) {
-        return new Output(ByteBuffer.wrap(FileDetails.label(spec, partition)), "", shape, stamps, orderId); }
+        return new Output(ByteBuffer.wrap(FileDetails.label(spec, partition)), "", shape, stamps, orderId);
+    }
 
-/** The same for a partition that a {@link PartitionSorter} has found, of any spec. The stamps are those of all its partitions. */
-public Output beginPart(ByteBuffer label, FileSchemas.Shape shape, Stamps stamps, int orderId) { return new Output(label, PARTED, shape, stamps, orderId); }
+    /** The same for a partition that a {@link PartitionSorter} has found, of any spec. The stamps are those of all its partitions. */
+    public Output beginPart(ByteBuffer label, FileSchemas.Shape shape, Stamps stamps, int orderId) {
+        return new Output(label, PARTED, shape, stamps, orderId);
+    }
 
     public long heldBytes() {
         return held.stream().mapToLong(upload -> upload.bytes().length).sum();
@@ -96,7 +99,8 @@ public Output beginPart(ByteBuffer label, FileSchemas.Shape shape, Stamps stamps
     }
 
     public final class Output {
-        private final ByteBuffer label; private final String mark;
+        private final ByteBuffer label;
+        private final String mark;
         private final Schema filled;
         private final FileSchemas.Shape written;
         private final Stamps stamps;
@@ -108,7 +112,8 @@ public Output beginPart(ByteBuffer label, FileSchemas.Shape shape, Stamps stamps
         private ParquetWriter writer;
 
         private Output(ByteBuffer label, String mark, FileSchemas.Shape shape, Stamps stamps, int orderId) {
-            this.label = label; this.mark = mark;
+            this.label = label;
+            this.mark = mark;
             this.orderId = orderId;
             this.stamps = stamps;
             this.filled = shape.filled();
@@ -191,10 +196,7 @@ public Output beginPart(ByteBuffer label, FileSchemas.Shape shape, Stamps stamps
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());
             held.add(upload);
             files.add(new DataFile(
-                    upload.key(),
-                    summary.rows(),
-                    upload.bytes().length,
-                    FileDetails.encode(label, summary)));
+                    upload.key(), summary.rows(), upload.bytes().length, FileDetails.encode(label, summary)));
         }
 
         /** None of its rows count. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
+
 /**
  * Brings each partition's rows together, for a round that gives partitions to a file of a table with a primary key. Within a partition
  * the rows take the table's order. Memory is bounded as a {@link RowSorter}'s is. Not thread-safe.
@@ -43,15 +44,19 @@ public final class PartitionSorter {
     /** It takes rows of this schema that have these stamps. */
     public PartitionSorter(PartitionSpec spec, Sorting sorting, Schema schema, Stamps stamps) {
         this.schema = schema;
-        this.numbered = new Schema(Stream.concat(schema.fields().stream(), Stream.of(PARTITION)).toList());
+        this.numbered = new Schema(
+                Stream.concat(schema.fields().stream(), Stream.of(PARTITION)).toList());
         this.partitioner = new Partitioner(schema, spec);
-        List<Sorting.Key> keys = Stream.concat(Stream.of(new Sorting.Key(PARTITION.id(), false)), sorting.keys().stream()).toList();
+        List<Sorting.Key> keys = Stream.concat(
+                        Stream.of(new Sorting.Key(PARTITION.id(), false)), sorting.keys().stream())
+                .toList();
         this.sorter = new RowSorter(new Sorting(sorting.id(), keys), numbered, stamps);
     }
 
     public void add(Iterator<RowBatch> batches) {
         Iterator<RowBatch> slices = Iterators.flatMap(batches, batch -> Projections.inSlices(batch, schema));
-        sorter.add(Iterators.flatMap(slices, rows -> (rows.rowCount() == 0 ? List.<RowBatch>of() : List.of(withNumbers(rows))).iterator()));
+        sorter.add(Iterators.flatMap(
+                slices, rows -> (rows.rowCount() == 0 ? List.<RowBatch>of() : List.of(withNumbers(rows))).iterator()));
     }
 
     private RowBatch withNumbers(RowBatch rows) {

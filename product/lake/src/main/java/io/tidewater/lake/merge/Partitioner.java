@@ -1,6 +1,5 @@
 package io.tidewater.lake.merge;
 
-import java.util.function.IntConsumer;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Times;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.transforms.Transform;
@@ -58,9 +58,13 @@ final class Partitioner {
         }
 
         /** Gives the positions of its rows in their batch. */
-void forEachRow(IntConsumer each) { for (int i = 0; i < count; i++) { each.accept(count == batch.rowCount() ? i : positions[i]); } }
+        void forEachRow(IntConsumer each) {
+            for (int i = 0; i < count; i++) {
+                each.accept(count == batch.rowCount() ? i : positions[i]);
+            }
+        }
 
-private void add(int row) {
+        private void add(int row) {
             if (count == positions.length) {
                 positions = Arrays.copyOf(positions, 2 * count);
             }

@@ -60,9 +60,12 @@ public final class LakeStore {
     }
 
     /** The same for any other way of reading. */
-    public static <A, B> CompletableFuture<List<B>> inTurns(List<A> items, Function<A, CompletableFuture<B>> read) { return inTurns(items, PARALLEL_READS, read); }
+    public static <A, B> CompletableFuture<List<B>> inTurns(List<A> items, Function<A, CompletableFuture<B>> read) {
+        return inTurns(items, PARALLEL_READS, read);
+    }
 
-public static <A, B> CompletableFuture<List<B>> inTurns(List<A> items, int atOnce, Function<A, CompletableFuture<B>> read) {
+    public static <A, B> CompletableFuture<List<B>> inTurns(
+            List<A> items, int atOnce, Function<A, CompletableFuture<B>> read) {
         var reads = new ArrayList<CompletableFuture<B>>(items.size());
         for (A item : items) {
             int ahead = reads.size() - atOnce;

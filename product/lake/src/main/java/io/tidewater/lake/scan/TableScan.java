@@ -1,14 +1,13 @@
 package io.tidewater.lake.scan;
 
-import io.tidewater.api.time.Futures;
-import io.tidewater.lake.deletes.DeleteIndex;
-import java.util.Optional;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.time.Futures;
+import io.tidewater.lake.deletes.DeleteIndex;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
@@ -25,6 +24,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,7 +55,8 @@ public final class TableScan {
     private final Executor decoding;
     private final TableSpecs specs;
     private final List<Manifest> manifests;
-    private final DeleteIndex deletes; private final Entries extra;
+    private final DeleteIndex deletes;
+    private final Entries extra;
     private final Schema projection;
     private final @Nullable Filter filter;
     private final long since;
@@ -100,7 +101,9 @@ public final class TableScan {
             LakeStore store,
             Executor decoding,
             TableSpecs specs,
-            List<Manifest> manifests, DeleteIndex deletes, Entries extra,
+            List<Manifest> manifests,
+            DeleteIndex deletes,
+            Entries extra,
             Schema projection,
             @Nullable Filter filter,
             long since) {
@@ -108,7 +111,8 @@ public final class TableScan {
         this.decoding = decoding;
         this.specs = specs;
         this.manifests = manifests;
-        this.deletes = deletes; this.extra = extra;
+        this.deletes = deletes;
+        this.extra = extra;
         this.projection = projection;
         this.filter = filter;
         this.since = since;
@@ -125,9 +129,11 @@ public final class TableScan {
     }
 
     /** How many rows a scan without a filter or {@code since} gives. It reads nothing. */
-public long visibleRows() { return storedRows() - deletes.total().rows(); }
+    public long visibleRows() {
+        return storedRows() - deletes.total().rows();
+    }
 
-/** The position after the last row. It reads nothing. */
+    /** The position after the last row. It reads nothing. */
     public long storedRows() {
         return listedRows()
                 + extra.withoutStatistics().stream()
@@ -152,18 +158,25 @@ public long visibleRows() { return storedRows() - deletes.total().rows(); }
     }
 
     /** Which of the file's rows are shown, or nothing if all are. A reader who has earlier rows is also shown markers, or it would keep their keys. */
-private CompletableFuture<Optional<BitSet>> shownIn(OpenFile open) {
-DataFile file = open.file();
-CompletableFuture<Optional<BitSet>> newEnough = isWhollyNew(file) ? Futures.completed(Optional.empty()) : open.fetchStamps().thenApplyAsync(stamps -> Optional.of(stamps.get().after(since)), decoding);
-return deletes.entryOf(file) == null ? newEnough : newEnough.thenCombine(deletes.hiddenIn(file), (added, hidden) -> {
-BitSet rows = hidden.standingAmong(file.recordCount());
-added.ifPresent(rows::and);
-if (since == 0) { rows.andNot(hidden.markers()); }
-return Optional.of(rows);
-});
-}
+    private CompletableFuture<Optional<BitSet>> shownIn(OpenFile open) {
+        DataFile file = open.file();
+        CompletableFuture<Optional<BitSet>> newEnough = isWhollyNew(file)
+                ? Futures.completed(Optional.empty())
+                : open.fetchStamps()
+                        .thenApplyAsync(stamps -> Optional.of(stamps.get().after(since)), decoding);
+        return deletes.entryOf(file) == null
+                ? newEnough
+                : newEnough.thenCombine(deletes.hiddenIn(file), (added, hidden) -> {
+                    BitSet rows = hidden.standingAmong(file.recordCount());
+                    added.ifPresent(rows::and);
+                    if (since == 0) {
+                        rows.andNot(hidden.markers());
+                    }
+                    return Optional.of(rows);
+                });
+    }
 
-/** Decoded, stamps take a few times their stored size, and then a bit for each row. */
+    /** Decoded, stamps take a few times their stored size, and then a bit for each row. */
     private long bytesOfStamps(DataFile file) {
         return isWhollyNew(file)
                 ? 0
@@ -206,7 +219,12 @@ return Optional.of(rows);
                             .iterator(),
                     some -> some);
             var opened = new ReadAhead<>(
-                    files, file -> OpenFile.bytesToOpen(file.part) + bytesOfStamps(file.part) + (deletes.entryOf(file.part) == null ? 0 : file.part.recordCount() / 2), this::open, memory);
+                    files,
+                    file -> OpenFile.bytesToOpen(file.part)
+                            + bytesOfStamps(file.part)
+                            + (deletes.entryOf(file.part) == null ? 0 : file.part.recordCount() / 2),
+                    this::open,
+                    memory);
             var fetched = new ReadAhead<>(
                     Iterators.flatMap(opened, Supplier::get),
                     group -> group.part.sizeBytes(handover.form()),

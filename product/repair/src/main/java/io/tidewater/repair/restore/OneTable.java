@@ -1,7 +1,5 @@
 package io.tidewater.repair.restore;
 
-import io.tidewater.lake.maintenance.ChosenRows;
-import java.util.BitSet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Projections;
@@ -16,6 +14,7 @@ import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.BaseCopier;
+import io.tidewater.lake.maintenance.ChosenRows;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.ParquetReader;
 import io.tidewater.repair.copy.Source;
@@ -24,6 +23,7 @@ import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -102,7 +102,9 @@ public final class OneTable {
         for (TabletImage tablet : image.tablets()) {
             for (Generation generation : tablet.generations()) {
                 List<CheckedRange> ranges = Futures.await(LakeStore.inTurns(generation.packed(), this::fetch));
-                Runnable give = () -> UnmergedRows.batches(table, generation, ranges, shop.lake().blocks()).forEachRemaining(take);
+                Runnable give = () -> UnmergedRows.batches(
+                                table, generation, ranges, shop.lake().blocks())
+                        .forEachRemaining(take);
                 if (table.primaryKey() == null) {
                     give.run();
                 } else {
@@ -112,12 +114,14 @@ public final class OneTable {
         }
         for (List<BaseCopier.File> files : inHandfuls(dataFiles())) {
             CompletableFuture<List<Optional<BitSet>>> standing = LakeStore.inTurns(files, this::fetchStanding);
-            List<byte[]> contents = Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
+            List<byte[]> contents =
+                    Futures.await(LakeStore.inTurns(files, file -> batch.fetchChecked(file.key(), shop)));
             for (int i = 0; i < files.size(); i++) {
                 var chosen = new ChosenRows(Futures.await(standing).get(i).orElse(null));
                 ParquetReader.ofDataFile(files.get(i).key(), files.get(i).rows(), contents.get(i))
                         .batches(table.schema(), contents.get(i))
-                        .forEachRemaining(stored -> Projections.inSlices(chosen.among(stored), table.schema()).forEachRemaining(take));
+                        .forEachRemaining(stored -> Projections.inSlices(chosen.among(stored), table.schema())
+                                .forEachRemaining(take));
             }
         }
         last.forEach(Runnable::run);
@@ -128,7 +132,8 @@ public final class OneTable {
         BaseCopier.File deletes = file.deletes();
         return deletes == null
                 ? Futures.completed(Optional.empty())
-                : batch.fetchChecked(deletes.key(), shop).thenApply(bytes -> Optional.of(shop.bases().standingIn(file, bytes)));
+                : batch.fetchChecked(deletes.key(), shop)
+                        .thenApply(bytes -> Optional.of(shop.bases().standingIn(file, bytes)));
     }
 
     private List<BaseCopier.File> dataFiles() {

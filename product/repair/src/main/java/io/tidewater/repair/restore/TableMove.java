@@ -323,7 +323,8 @@ final class TableMove implements BaseCopier.Target {
                             old.rows(),
                             cluster.nowMillis(),
                             old.digest(),
-                            old.stamp()));
+                            old.stamp(),
+                            old.place()));
                 });
     }
 

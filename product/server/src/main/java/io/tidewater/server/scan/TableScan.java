@@ -11,6 +11,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.scan.ChangeScans;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.scan.Handover;
 import io.tidewater.lake.scan.Piece;
@@ -74,6 +75,7 @@ final class TableScan {
         this.schema = request.columns() == null ? all : all.select(request.columns());
         this.filter = request.where() == null ? null : Filter.parse(request.where(), all);
         this.limit = Objects.requireNonNullElse(request.limit(), Long.MAX_VALUE);
+        ChangeScans.check(plan.table(), request, schema, filter);
         if (schema.size() == 0) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "name at least one column, or leave \"columns\" out");
         }
@@ -93,7 +95,7 @@ final class TableScan {
                     unmerged
                             + node.lake
                                     .scan(plan.table(), plan.base(), plan.merged(), none, null)
-                                    .storedRows());
+                                    .visibleRows());
         }
         deliverAll(fetchGenerations());
         deliverFiles(plan.base(), plan.merged(), none, 0, Handover.NONE);
@@ -145,7 +147,8 @@ final class TableScan {
     void writeBase(long skip) {
         lease.give(lease.held());
         delivered = Math.min(skip, limit);
-        toSkip = takesEveryRow() ? 0 : skip;
+        // A position counts stored rows, and with a primary key not all of those are given.
+        toSkip = takesEveryRow() && plan.table().primaryKey() == null ? 0 : skip;
         deliverFiles(plan.base(), List.of(), schema, skip - toSkip, handover);
     }
 

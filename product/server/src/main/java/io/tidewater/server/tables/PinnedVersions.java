@@ -19,6 +19,7 @@ import io.tidewater.lake.history.Replacements;
 import io.tidewater.lake.iceberg.IcebergSchemas;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.keys.KeyHistory;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.server.calls.ReplyMemory;
@@ -56,6 +57,9 @@ public final class PinnedVersions {
         /** The sequence above which this version's rows are new to this reader. One at 0 has no row that could have been replaced. */
         public long sequenceOf(ScanRequest request) {
             long since = request.since() == null ? 0 : current.sequenceOf(definition, request.since(), position);
+            if (since > 0 && request.changes()) {
+                KeyHistory.in(properties).requireChangesSince(since, definition.name());
+            }
             if (since > 0 && !request.includeReplacements()) {
                 Replacements.in(properties).requireNoneAfter(since, definition);
             }

@@ -1,11 +1,11 @@
 package io.tidewater.simulator.lake;
 
-import java.util.BitSet;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BaseCopier;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -73,9 +73,12 @@ public final class ToyCopier implements BaseCopier {
         // The simulated store damages nothing.
     }
 
-    @Override public BitSet standingIn(File data, byte[] deleteFile) { throw new UnsupportedOperationException("a toy table has no delete files"); }
+    @Override
+    public BitSet standingIn(File data, byte[] deleteFile) {
+        throw new UnsupportedOperationException("a toy table has no delete files");
+    }
 
-@Override
+    @Override
     public boolean isVersion(String key) {
         return key.endsWith(ToyLake.METADATA_SUFFIX);
     }

@@ -239,10 +239,16 @@ public final class DeleteCalls {
             this.ended = parse(call.where(), home.definition().schemas().get(call.schemaId()))
                     .thenCompose(filter -> demands.until(
                                     home,
-                                    () -> find(home, call)
-                                            .map(SavedCut::isPublished)
-                                            .orElse(true))
+                                    () -> givesUpAFileThatBlocks()
+                                            || find(home, call)
+                                                    .map(SavedCut::isPublished)
+                                                    .orElse(true))
                             .thenCompose(_ -> remove(Removal.of(filter).givingUp(call.damagedFile()))));
+        }
+
+        /** With a primary key, a damaged file stops every commit that must search it. Giving it up removes no other row, so it needs no cut. */
+        private boolean givesUpAFileThatBlocks() {
+            return call.damagedFile() != null && home.definition().primaryKey() != null;
         }
 
         private CompletableFuture<Long> remove(Removal matching) {

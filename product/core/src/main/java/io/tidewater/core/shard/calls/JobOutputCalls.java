@@ -15,6 +15,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.Replies;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.publish.Demands;
+import io.tidewater.core.shard.publish.OwnCheckpoints;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.JobRecords;
 import io.tidewater.core.shard.state.Tablet;
@@ -26,9 +27,12 @@ public final class JobOutputCalls {
     private final Lookup lookup;
     private final Publisher publisher;
     private final Demands demands;
+    private final OwnCheckpoints checkpoints;
     private final CallsUnderWay underWay = new CallsUnderWay();
 
-    public JobOutputCalls(ShardContext context, Lookup lookup, Publisher publisher, Demands demands) {
+    public JobOutputCalls(
+            ShardContext context, Lookup lookup, Publisher publisher, Demands demands, OwnCheckpoints checkpoints) {
+        this.checkpoints = checkpoints;
         this.demands = demands;
         this.context = context;
         this.lookup = lookup;
@@ -79,8 +83,11 @@ public final class JobOutputCalls {
                 null);
         // A version that somebody waits for is logged at once, and the job's outputs are apart until then.
         CompletableFuture<Void> waiting = demands.until(home, () -> isStored(call, home));
-        return publisher
-                .publish(home, commit, null, () -> {})
+        // With a primary key, the commit must come after every row that was acknowledged before it.
+        CompletableFuture<Void> earlierRows =
+                home.definition().primaryKey() == null ? Futures.done() : checkpoints.fromTablet(0, home);
+        return earlierRows
+                .thenCompose(_ -> publisher.publish(home, commit, null, () -> {}))
                 .whenComplete((_, _) -> waiting.cancel(false))
                 .thenRun(() -> context.counters().add(Counters.Count.ROWS, commit.rows()));
     }

@@ -273,7 +273,11 @@ public final class Maintainer {
                                                     home.definition(),
                                                     home.home().base(),
                                                     uploadId.keyPrefix(),
-                                                    context.commitTimeMillis(), Math.min(context.commitTimeMillis(), context.env().loop().wallMillis()), objects -> context.upload(objects, due)))
+                                                    context.commitTimeMillis(),
+                                                    Math.min(
+                                                            context.commitTimeMillis(),
+                                                            context.env().loop().wallMillis()),
+                                                    objects -> context.upload(objects, due)))
                                     .thenCompose(rewrite -> {
                                         worker.holds(rewrite.uploads().stream()
                                                 .mapToLong(file -> file.bytes().length)

@@ -138,6 +138,7 @@ public final class MergePublisher {
     /** A look-up at the home cannot know of other tablets' merges, so only a table of one tablet waits. */
     private boolean isDue(Tablet home, List<Merge> merges) {
         return home.definition().tablets() > 1
+                || home.definition().primaryKey() != null
                 || demands.needsVersion(home)
                 || merges.size() >= context.settings().mergesPerVersion()
                 || merges.stream().mapToInt(merge -> merge.files().size()).sum() > MOST_WAITING_FILES;

@@ -10,8 +10,10 @@ import io.tidewater.core.format.record.SavedJob;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.snapshot.SavedTransaction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class JobRecords {
     private JobRecords() {}
 
-    /** The batches that an output keeps for this holder of a job. */
+    /** The batches that an output keeps for this holder of a job. With a primary key they are in the order that the job listed (rule K2). */
     public static List<StagedBatch> reservedFor(long token, Tablet home) {
         return home.staged().batches().stream()
                 .filter(batch -> batch.token() == token)
+                .sorted(Comparator.comparingInt(batch -> Objects.requireNonNullElse(batch.place(), 0)))
                 .toList();
     }
 
@@ -91,7 +94,12 @@ public final class JobRecords {
         return home.transactions()
                 .hold(new LogRecord.Hold(record.tablet(), record.name(), record.token(), record.replaces()), quota)
                 .orElseGet(() -> {
-                    batches.forEach(batch -> home.staged().add(batch.ownedBy(record.token())));
+                    boolean keepsOrder = home.definition().primaryKey() != null;
+                    for (int place = 0; place < batches.size(); place++) {
+                        home.staged()
+                                .add(batches.get(place)
+                                        .ownedBy(record.token(), keepsOrder ? Integer.valueOf(place) : null));
+                    }
                     return new Outcome.Held(
                             home.transactions().named(record.name()).state(), home.definition());
                 });
