@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** The intervals of failure detection, all in proportion to the one setting. They choose when to act (rule R7). */
 public record Timing(Duration failureTimeout) {
-    /** How often a node looks round, and pings the peers that it watches. */
+    /** How often a node looks round, and pings a neighbour that is late. */
     public Duration tick() {
         return failureTimeout.dividedBy(12);
     }

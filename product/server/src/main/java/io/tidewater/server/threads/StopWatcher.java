@@ -14,10 +14,10 @@ import java.util.function.LongSupplier;
  * wake it late too, so time in which the process collected garbage or used its cores does not count. Thread-safe.
  */
 public final class StopWatcher {
-    private static final long SLEEP_NANOS = Duration.ofMillis(10).toNanos();
+    private static final long SLEEP_NANOS = Duration.ofMillis(20).toNanos();
 
     /** A shorter gap between two looks may be only the sleep and the kernel's time slices. */
-    private static final long LEAST_GAP_NANOS = 2 * SLEEP_NANOS;
+    private static final long LEAST_GAP_NANOS = SLEEP_NANOS + Duration.ofMillis(10).toNanos();
 
     private final LongSupplier clock;
     private final LongSupplier ownNanos;

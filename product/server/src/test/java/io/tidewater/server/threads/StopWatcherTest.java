@@ -11,14 +11,14 @@ class StopWatcherTest {
 
     @Test
     void ordinarySleepsAreNoStops() {
-        assertThat(stoppedAfter(11, 0)).isZero();
-        assertThat(stoppedAfter(18, 0)).isZero();
+        assertThat(stoppedAfter(21, 0)).isZero();
+        assertThat(stoppedAfter(28, 0)).isZero();
     }
 
     @Test
     void gapsInWhichTheProcessDidNotRunAddUp() {
-        assertThat(stoppedAfter(65, 2)).isEqualTo(60);
-        assertThat(stoppedAfter(105, 0)).isEqualTo(160);
+        assertThat(stoppedAfter(70, 2)).isEqualTo(60);
+        assertThat(stoppedAfter(110, 0)).isEqualTo(160);
     }
 
     @Test

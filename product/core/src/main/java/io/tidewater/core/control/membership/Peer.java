@@ -21,7 +21,7 @@ final class Peer {
     boolean everReached;
     boolean everCalled;
 
-    /** It is a neighbour on the ring, and is pinged at every tick. */
+    /** It is a neighbour on the ring, and is pinged several times a second. */
     boolean watched;
 
     /** It has answered since it became a neighbour, so it is taken to watch this node too. */

@@ -96,6 +96,15 @@ public final class Pinger {
         }
     }
 
+    /** A prompt peer is pinged at every second tick. That halves the cost of pings, and its own pings arrive in between. */
+    private Duration restAfterPing(Peer peer) {
+        if (peer.dead) {
+            return timing.failureTimeout();
+        }
+        boolean prompt = peers.reaches(peer.address) && peer.answerNanos <= timing.prompt().toNanos();
+        return prompt ? timing.tick().multipliedBy(2) : Duration.ZERO;
+    }
+
     private void ping(Peer peer) {
         if (left) {
             // Its port is closing, and each ping would bring it back to life for a moment.
@@ -105,9 +114,7 @@ public final class Pinger {
         peer.pingedNanos = loop.nanoTime();
         // Half a tick early, so that a ping that is due at a tick is not put off to the next.
         peer.nextPingNanos = loop.nanoTime()
-                + Math.max(
-                        peers.pingInterval(peer).toNanos(),
-                        peer.dead ? timing.failureTimeout().toNanos() : 0)
+                + Math.max(peers.pingInterval(peer).toNanos(), restAfterPing(peer).toNanos())
                 - timing.tick().toNanos() / 2;
         // Even a late answer shows that there is no cut.
         CompletableFuture<List<Reply>> sent = loop.cancelAfter(
