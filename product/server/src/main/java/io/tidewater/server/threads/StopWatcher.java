@@ -17,7 +17,8 @@ public final class StopWatcher {
     private static final long SLEEP_NANOS = Duration.ofMillis(20).toNanos();
 
     /** A shorter gap between two looks may be only the sleep and the kernel's time slices. */
-    private static final long LEAST_GAP_NANOS = SLEEP_NANOS + Duration.ofMillis(10).toNanos();
+    private static final long LEAST_GAP_NANOS =
+            SLEEP_NANOS + Duration.ofMillis(10).toNanos();
 
     private final LongSupplier clock;
     private final LongSupplier ownNanos;

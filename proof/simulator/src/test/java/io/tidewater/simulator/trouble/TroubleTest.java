@@ -9,6 +9,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Wire;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -126,6 +127,19 @@ class TroubleTest {
         rig.node(1).host().withhold(0.5);
 
         assertThat(rig.run(() -> {}).burstP99()).isLessThanOrEqualTo(2 * calmBurst(NODES));
+    }
+
+    /** As in {@code workloads/slow-node.json}, the node still keeps up with its steady load. */
+    @Test
+    void aNodeThatBeginsToStarveJustBeforeABurstDoesNotMakeItsTail() {
+        var rig = new Rig(Collections.nCopies(Integer.getInteger("nodes", 3), 1.0), Rig.SEED);
+
+        Figures figures = rig.run(() -> rig.world.after(
+                Duration.ofSeconds(Rig.BURST - Rig.START - 2),
+                () -> rig.node(1).crawl(Duration.ofMillis(40), Duration.ofMillis(60))));
+
+        assertThat(figures.burstP99()).isLessThan(2.5);
+        assertThat(figures.appendP99(OTHERS)).isLessThan(ORDINARY_APPEND);
     }
 
     @Test

@@ -101,7 +101,8 @@ public final class Pinger {
         if (peer.dead) {
             return timing.failureTimeout();
         }
-        boolean prompt = peers.reaches(peer.address) && peer.answerNanos <= timing.prompt().toNanos();
+        boolean prompt = peers.reaches(peer.address)
+                && peer.answerNanos <= timing.prompt().toNanos();
         return prompt ? timing.tick().multipliedBy(2) : Duration.ZERO;
     }
 
@@ -114,7 +115,8 @@ public final class Pinger {
         peer.pingedNanos = loop.nanoTime();
         // Half a tick early, so that a ping that is due at a tick is not put off to the next.
         peer.nextPingNanos = loop.nanoTime()
-                + Math.max(peers.pingInterval(peer).toNanos(), restAfterPing(peer).toNanos())
+                + Math.max(
+                        peers.pingInterval(peer).toNanos(), restAfterPing(peer).toNanos())
                 - timing.tick().toNanos() / 2;
         // Even a late answer shows that there is no cut.
         CompletableFuture<List<Reply>> sent = loop.cancelAfter(
