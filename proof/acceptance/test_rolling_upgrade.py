@@ -65,6 +65,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.start_node(0, QUICKER)
         replace(1, LAUNCHER)
         wait_until(lambda: "the cluster is now at level 5" in frail.log(), "the next level")
+        wait_until(lambda: 5 in versions, "a log object of the next level")
         commit_a_part()
         load.await_progress()
 

@@ -1,5 +1,7 @@
 package io.tidewater.lake;
 
+import io.tidewater.core.format.Levels;
+import io.tidewater.core.format.record.SavedDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -75,6 +77,14 @@ class StoredFuzzTest {
     @Test
     void logObjects() {
         fuzz(Envelope.LOG, Keys.log(SHARD, 2), logged.encode(), bytes -> LogObject.decode(Keys.log(SHARD, 2), bytes));
+    }
+
+    @Test
+    void flatLogObjects() {
+        String key = Keys.log(SHARD, 2);
+        var batch = new LogRecord.Append(TABLET, "s", 1, 0, 1, 0, "cursor", 2, ROWS, new SavedDigest(1, 2, 3));
+        byte[] stored = logged.with(List.of(batch, new LogRecord.Seal(TABLET), batch)).encodeFlat(Levels.NEWEST).bytes();
+        fuzz(Envelope.FLAT_LOG, key, stored, bytes -> List.copyOf(LogObject.decode(key, bytes).records()));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.tidewater.core.format;
 
+import java.nio.ByteOrder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.github.luben.zstd.Zstd;
@@ -22,6 +25,8 @@ public enum Envelope {
     HEARTBEAT('H'),
     MAP('A'),
     LOG('L'),
+    /** A log object with streams' batches, from level 5. Its payload is a {@linkplain #writeWithBody body and a head}. */
+    FLAT_LOG('R'),
     SNAPSHOT('S'),
     /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */
     PACK_BLOCK('P'),
@@ -31,6 +36,9 @@ public enum Envelope {
     BACKUP('B'),
     TRASH_FATE('F'),
     TRASH('T');
+
+    /** The level that added {@link #FLAT_LOG}. */
+    public static final int FLAT_LOG_LEVEL = 5;
 
     private static final short MAGIC = 'T' << 8 | 'W';
     private static final int HEADER_BYTES = 12;
@@ -48,6 +56,9 @@ public enum Envelope {
 
     private final byte kind;
 
+    /** A value, and the raw bytes that were stored beside it. */
+    public record WithBody<T>(T value, ByteBuffer body) {}
+
     Envelope(char kind) {
         this.kind = (byte) kind;
     }
@@ -63,18 +74,45 @@ public enum Envelope {
      */
     public byte[] write(Object value, int level) {
         return Scratch.using(scratch -> {
-            int needed;
-            try {
-                needed = Cbor.write(scratch, value);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            if (needed > level) {
-                throw new IllegalStateException(
-                        "a " + noun() + " object needs level " + needed + ", and the cluster is at " + level);
-            }
-            return wrap(scratch, Math.max(needed, Math.min(level, Levels.FIRST)));
+            int version = writeValue(scratch, value, level);
+            return wrap(scratch, version);
         });
+    }
+
+    /**
+     * Stores the body's length, a body that {@code fill} lays out in place, and then a value as {@link #write(Object, int)} does.
+     * Gives the stored bytes, and the body, which shares their array unless they are compressed.
+     */
+    public WithBody<byte[]> writeWithBody(Object value, int level, int bodyBytes, Consumer<ByteBuffer> fill) {
+        return Scratch.using(scratch -> {
+            int version = writeValue(scratch, value, level);
+            int bodyAt = HEADER_BYTES + Integer.BYTES;
+            byte[] plain = scratch.copy(Math.addExact(bodyAt, bodyBytes), CHECKSUM_BYTES);
+            ByteBuffer body = ByteBuffer.wrap(plain)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .putInt(HEADER_BYTES, bodyBytes)
+                    .slice(bodyAt, bodyBytes);
+            fill.accept(body);
+            int length = plain.length - OVERHEAD_BYTES;
+            byte[] out = compressIfItPays(scratch, ByteBuffer.wrap(plain, HEADER_BYTES, length), () -> plain);
+            seal(out, 0, out.length - OVERHEAD_BYTES, length, version);
+            return new WithBody<>(out, body);
+        });
+    }
+
+    /** Writes the CBOR, and gives the version that its envelope must name. */
+    private int writeValue(Scratch out, Object value, int level) {
+        int needed;
+        try {
+            needed = Math.max(Cbor.write(out, value), this == FLAT_LOG ? FLAT_LOG_LEVEL : 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (needed > level) {
+            throw new IllegalStateException(
+                    "a " + noun() + " object needs level " + needed + ", and the cluster is at " + level);
+        }
+        return Math.max(needed, Math.min(level, Levels.FIRST));
     }
 
     /**
@@ -91,22 +129,44 @@ public enum Envelope {
     }
 
     private <T> T read(String key, byte[] stored, Class<T> type, boolean whole) {
-        return Scratch.using(scratch -> {
-            var buffer = ByteBuffer.wrap(stored);
-            ByteBuffer payload = open(key, buffer, scratch::room);
-            if (buffer.hasRemaining()) {
-                throw corrupt(key, "has bytes after its end");
-            }
-            try {
-                return Cbor.read(payload, type, whole);
-            } catch (UnrecognizedPropertyException e) {
-                throw unknown(key, "field", e.getPropertyName());
-            } catch (InvalidTypeIdException e) {
-                throw unknown(key, "record", e.getTypeId());
-            } catch (IOException | RuntimeException e) {
-                throw unreadable(key, e);
-            }
-        });
+        return Scratch.using(scratch -> readValue(key, openWhole(key, stored, scratch::room), type, whole));
+    }
+
+    /** Reads what {@link #writeWithBody} stored. */
+    public <T> WithBody<T> readWithBody(String key, byte[] stored, Class<T> type) {
+        ByteBuffer payload = openWhole(key, stored, byte[]::new).order(ByteOrder.LITTLE_ENDIAN);
+        int bodyBytes = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
+        if (bodyBytes < 0 || bodyBytes > payload.remaining()) {
+            throw corrupt(key, "states the wrong length");
+        }
+        ByteBuffer body = payload.slice(Integer.BYTES, bodyBytes);
+        return new WithBody<>(readValue(key, payload.position(Integer.BYTES + bodyBytes).slice(), type, true), body);
+    }
+
+    /** Whether the object says that it is of this kind. Only reading it checks the rest. */
+    public boolean isKindOf(byte[] stored) {
+        return stored.length >= HEADER_BYTES && stored[2] == kind;
+    }
+
+    private ByteBuffer openWhole(String key, byte[] stored, IntFunction<byte[]> room) {
+        var buffer = ByteBuffer.wrap(stored);
+        ByteBuffer payload = open(key, buffer, room);
+        if (buffer.hasRemaining()) {
+            throw corrupt(key, "has bytes after its end");
+        }
+        return payload;
+    }
+
+    private static <T> T readValue(String key, ByteBuffer payload, Class<T> type, boolean whole) {
+        try {
+            return Cbor.read(payload, type, whole);
+        } catch (UnrecognizedPropertyException e) {
+            throw unknown(key, "field", e.getPropertyName());
+        } catch (InvalidTypeIdException e) {
+            throw unknown(key, "record", e.getTypeId());
+        } catch (IOException | RuntimeException e) {
+            throw unreadable(key, e);
+        }
     }
 
     /** The format version of the envelope at the buffer's position, which stays. {@link #open} checks the rest. */
@@ -140,25 +200,26 @@ public enum Envelope {
     }
 
     private byte[] wrap(Scratch payload, int version) {
-        byte[] out =
-                mayBePlain(version) ? compressIfItPays(payload) : payload.compress(1, HEADER_BYTES, CHECKSUM_BYTES);
+        byte[] out = mayBePlain(version)
+                ? compressIfItPays(payload, payload.contents(), () -> payload.copy(HEADER_BYTES, CHECKSUM_BYTES))
+                : payload.compress(1, payload.contents(), HEADER_BYTES, CHECKSUM_BYTES);
         seal(out, 0, out.length - OVERHEAD_BYTES, payload.size(), version);
         return out;
     }
 
     /** Such a payload is not compressed if its two lengths are equal. */
     private boolean mayBePlain(int version) {
-        return this == LOG && version >= Levels.FIRST;
+        return (this == LOG || this == FLAT_LOG) && version >= Levels.FIRST;
     }
 
-    private static byte[] compressIfItPays(Scratch payload) {
-        if (payload.estimateSaving(LOG_LEVEL) >= LEAST_SAVING) {
-            byte[] out = payload.compress(LOG_LEVEL, HEADER_BYTES, CHECKSUM_BYTES);
-            if (out.length - OVERHEAD_BYTES < payload.size()) {
+    private static byte[] compressIfItPays(Scratch scratch, ByteBuffer payload, Supplier<byte[]> plain) {
+        if (scratch.estimateSaving(LOG_LEVEL, payload) >= LEAST_SAVING) {
+            byte[] out = scratch.compress(LOG_LEVEL, payload, HEADER_BYTES, CHECKSUM_BYTES);
+            if (out.length - OVERHEAD_BYTES < payload.remaining()) {
                 return out;
             }
         }
-        return payload.copy(HEADER_BYTES, CHECKSUM_BYTES);
+        return plain.get();
     }
 
     /** Adds an envelope to the buffer, round what {@code payload} puts there. It is not compressed. */

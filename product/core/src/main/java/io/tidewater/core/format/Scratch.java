@@ -1,5 +1,6 @@
 package io.tidewater.core.format;
 
+import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.ByteArrayOutputStream;
@@ -29,7 +30,7 @@ final class Scratch extends ByteArrayOutputStream {
             scratch.reset();
             return work.apply(scratch);
         } finally {
-            if (scratch.buf.length > MOST_KEPT_BYTES) {
+            if (scratch.buf.length > MOST_KEPT_BYTES || scratch.compressed.length > 2 * MOST_KEPT_BYTES) {
                 scratch.zstd.close();
             } else {
                 IDLE.push(scratch);
@@ -45,34 +46,42 @@ final class Scratch extends ByteArrayOutputStream {
         return buf;
     }
 
-    /** About what share of the payload's bytes this level would save, by a piece from each half. A light level finds nothing in smaller pieces. */
-    double estimateSaving(int level) {
-        int samples = Math.clamp(count / SAMPLE_BYTES, 1, SAMPLES);
-        int length = Math.min(count, SAMPLE_BYTES);
+    /** What has been written to the stream. */
+    ByteBuffer contents() {
+        return ByteBuffer.wrap(buf, 0, count);
+    }
+
+    /** About what share of a payload's bytes this level would save, by a piece from each half. A light level finds nothing in smaller pieces. */
+    double estimateSaving(int level, ByteBuffer payload) {
+        int size = payload.remaining();
+        int samples = Math.clamp(size / SAMPLE_BYTES, 1, SAMPLES);
+        int length = Math.min(size, SAMPLE_BYTES);
         long left = 0;
         zstd.setLevel(level);
         for (int sample = 0; sample < samples; sample++) {
-            left += zstd.compressByteArray(compressed, 0, compressed.length, buf, count / samples * sample, length);
+            int from = payload.position() + size / samples * sample;
+            left += zstd.compressByteArray(compressed, 0, compressed.length, payload.array(), from, length);
         }
         return 1 - (double) left / (samples * length);
     }
 
-    /** A new array with the payload, and this many bytes free before and after it. */
+    /** A new array with the contents, and this many bytes free before and after it. */
     byte[] copy(int before, int after) {
         var out = new byte[before + count + after];
         System.arraycopy(buf, 0, out, before, count);
         return out;
     }
 
-    /** A new array with the payload as one Zstandard frame, and this many bytes free before and after it. */
-    byte[] compress(int level, int before, int after) {
-        int bound = Math.toIntExact(Zstd.compressBound(count));
+    /** A new array with a payload as one Zstandard frame, and this many bytes free before and after it. */
+    byte[] compress(int level, ByteBuffer payload, int before, int after) {
+        int size = payload.remaining();
+        int bound = Math.toIntExact(Zstd.compressBound(size));
         if (compressed.length < before + bound + after) {
-            // One that is kept gets room for all that the buffer holds. Past 1 GiB, that would not fit in an array.
-            int room = buf.length > MOST_KEPT_BYTES ? bound : Math.toIntExact(Zstd.compressBound(buf.length));
+            // One that is kept gets room to spare, so that it seldom grows again.
+            int room = Math.max(bound, (int) Math.min(2L * bound, MOST_KEPT_BYTES));
             compressed = new byte[before + room + after];
         }
-        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, buf, 0, count);
+        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, payload.array(), payload.position(), size);
         return Arrays.copyOf(compressed, before + length + after);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.core.log;
 
+import io.tidewater.core.format.Envelope;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.LogFolder;
@@ -28,7 +29,7 @@ final class SegmentWriter {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
     interface Listener {
-        /** The oldest object that was given to {@link #send} is part of the log. */
+        /** The oldest object that was given to {@link #send} is part of the log. It comes back as a replay would read it. */
         void counted(LogObject object, Duration took);
 
         /** The segment ends with this link of {@link #leave}. What has not counted by now never will. */
@@ -40,7 +41,11 @@ final class SegmentWriter {
         void broke(Throwable cause);
     }
 
-    private record Write(LogObject object, CompletableFuture<byte[]> bytes, boolean leaves) {}
+    private record Write(LogObject object, CompletableFuture<LogObject.Encoded> encoded, boolean leaves) {
+        boolean has(byte[] bytes) {
+            return encoded.isDone() && Arrays.equals(encoded.join().bytes(), bytes);
+        }
+    }
 
     /** A position that has been sent, and has not counted. */
     private static final class Slot {
@@ -148,12 +153,18 @@ final class SegmentWriter {
     }
 
     private void write(Slot slot, LogObject object, boolean leaves) {
-        CompletableFuture<byte[]> encoded = Futures.supplyAsync(
-                        () -> object.encode(env.level().newest()), env.background())
-                .thenCompose(bytes -> LevelGate.pass(env, bytes));
-        var write = new Write(object, encoded, leaves);
-        slot.writes.add(write);
-        write.bytes().thenAccept(bytes -> store(slot, object.key(), bytes)).exceptionallyAsync(this::broke, env.loop());
+        CompletableFuture<LogObject.Encoded> encoded = Futures.supplyAsync(() -> encode(object), env.background())
+                .thenCompose(made -> LevelGate.pass(env, made.bytes()).thenApply(_ -> made));
+        slot.writes.add(new Write(object, encoded, leaves));
+        encoded.thenAccept(made -> store(slot, object.key(), made.bytes())).exceptionallyAsync(this::broke, env.loop());
+    }
+
+    /** Until the cluster's level has risen, nodes of the last release read the log too. */
+    private LogObject.Encoded encode(LogObject object) {
+        int newest = env.level().newest();
+        return env.level().current() >= Envelope.FLAT_LOG_LEVEL
+                ? object.encodeFlat(newest)
+                : new LogObject.Encoded(object, object.encode(newest));
     }
 
     /** A position is never skipped: after an unknown outcome the same bytes go again. Any thread may call this. */
@@ -171,7 +182,7 @@ final class SegmentWriter {
             return;
         }
         slot.stored = slot.writes.stream()
-                .filter(write -> Arrays.equals(write.bytes().getNow(null), held))
+                .filter(write -> write.has(held))
                 .findAny()
                 .orElse(null);
         slot.settled.complete(null);
@@ -180,7 +191,7 @@ final class SegmentWriter {
                 if (each.stored.leaves()) {
                     look();
                 } else {
-                    checks.stored(each.stored.object(), each.stored.bytes().resultNow());
+                    checks.stored(each.stored.object(), each.stored.encoded().resultNow().bytes());
                     storedThrough++;
                 }
             }
@@ -225,7 +236,7 @@ final class SegmentWriter {
                 stop();
                 listener.left(stored.object());
             } else {
-                listener.counted(stored.object(), took);
+                listener.counted(stored.encoded().resultNow().object(), took);
             }
         }
         checkIfNeeded();

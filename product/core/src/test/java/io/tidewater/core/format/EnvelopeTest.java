@@ -147,7 +147,7 @@ class EnvelopeTest {
         byte[] frame = Scratch.using(scratch -> {
             scratch.room(Integer.MAX_VALUE - 8);
             scratch.writeBytes(new byte[8 << 20]);
-            return scratch.compress(1, 0, 0);
+            return scratch.compress(1, scratch.contents(), 0, 0);
         });
 
         assertThat(Zstd.getFrameContentSize(frame)).isEqualTo(8 << 20);

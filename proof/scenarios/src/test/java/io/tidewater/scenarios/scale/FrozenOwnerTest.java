@@ -254,6 +254,7 @@ class FrozenOwnerTest {
     }
 
     private static LogObject logObjectIn(Request request) {
-        return Envelope.LOG.read(request.path(), request.body(), LogObject.class);
+        return Envelope.FLAT_LOG.isKindOf(request.body())
+ ? Envelope.FLAT_LOG.readWithBody(request.path(), request.body(), LogObject.class).value() : Envelope.LOG.read(request.path(), request.body(), LogObject.class);
     }
 }

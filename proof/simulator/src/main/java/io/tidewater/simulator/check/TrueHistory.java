@@ -1,5 +1,6 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.format.record.FlatRecords;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -244,8 +245,13 @@ public final class TrueHistory {
             chronicle.writer = request.sender();
             chronicle.lastWriteStep.put(request.sender(), world.steps());
         }
-        List<Outcome> outcomes = shardState.apply(object);
-        world.note(() -> "  epoch " + object.epoch() + " " + object.records());
+        // As plain records, so that the nodes' shorter way with a flat object is checked against the long one.
+        List<LogRecord> records = List.copyOf(object.records());
+        List<Outcome> outcomes = shardState.apply(object.with(records));
+        if (object.records() instanceof FlatRecords flat) {
+            world.coverage().count(flat.others().isEmpty() ? "a flat object had only batches" : "a flat object had other records");
+        }
+        world.note(() -> "  epoch " + object.epoch() + " " + records);
         Snapshot state = shardState.snapshot();
         chronicle.steps.put(object.position(), world.steps());
         chronicle.states.put(object.position(), state);
@@ -256,7 +262,7 @@ public final class TrueHistory {
                     .children()
                     .forEach(child -> chronicles.put(child.name(), new Chronicle(state.childState(child))));
         }
-        return new Extension(object.records(), outcomes);
+        return new Extension(records, outcomes);
     }
 
     /** This also shows that a node which began from a snapshot reaches the same state as a replay of the whole log. */

@@ -36,6 +36,10 @@ public record LogObject(
     /** More than an object with a claim or a split takes. */
     public static final int FENCE_BYTES = 16 << 10;
 
+    /** An object's bytes, and the object as {@link #decode} would give it from them. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Encoded(LogObject object, byte[] bytes) {}
+
     /** An object of the first segment, on which no receipt rests. */
     public LogObject(String shard, long position, long epoch, long writtenAtMillis, List<LogRecord> records) {
         this(shard, Segment.FIRST.at(position), epoch, writtenAtMillis, records);
@@ -117,8 +121,38 @@ public record LogObject(
         return Envelope.LOG.write(this, level);
     }
 
+    /**
+     * Encodes the object as {@link FlatRecords} describes, if it has any stream's batch. The cluster must have reached
+     * {@link Envelope#FLAT_LOG_LEVEL}.
+     */
+    public Encoded encodeFlat(int level) {
+        var flat = new FlatWriter(records);
+        if (!flat.hasEntries()) {
+            return new Encoded(this, encode(level));
+        }
+        Envelope.WithBody<byte[]> stored =
+                Envelope.FLAT_LOG.writeWithBody(with(flat.others()), level, flat.sizeBytes(), flat::writeTo);
+        return new Encoded(with(new FlatRecords(key(), stored.body(), flat.others())), stored.value());
+    }
+
+    private static LogObject decodeFlat(String key, byte[] bytes) {
+        Envelope.WithBody<LogObject> head = Envelope.FLAT_LOG.readWithBody(key, bytes, LogObject.class);
+        try {
+            return head.value().with(new FlatRecords(key, head.body(), head.value().records));
+        } catch (RuntimeException e) {
+            throw Envelope.unreadable(key, e);
+        }
+    }
+
+    /** The same position with these records. */
+    public LogObject with(List<LogRecord> other) {
+        return new LogObject(shard, position, segment, counted, epoch, writtenAtMillis, retentionMillis, other, next);
+    }
+
     public static LogObject decode(String key, byte[] bytes) {
-        LogObject object = Envelope.LOG.read(key, bytes, LogObject.class);
+        LogObject object = Envelope.FLAT_LOG.isKindOf(bytes)
+                ? decodeFlat(key, bytes)
+                : Envelope.LOG.read(key, bytes, LogObject.class);
         if (!object.key().equals(key)) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
@@ -129,6 +163,6 @@ public record LogObject(
     }
 
     public boolean holdsClaim() {
-        return records.size() == 1 && records.getFirst() instanceof LogRecord.Claim;
+        return records.size() == 1 && !(records instanceof FlatRecords) && records.getFirst() instanceof LogRecord.Claim;
     }
 }

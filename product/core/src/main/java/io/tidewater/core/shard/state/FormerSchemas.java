@@ -12,16 +12,21 @@ import java.util.Optional;
 /** What a table's renames and drops mean for rows that come in an earlier schema. It lasts until the next schema. */
 public final class FormerSchemas {
     private final TableDefinition table;
+
+    /** Every append asks for it, and the definition would have to look into two more objects. */
+    private final int newestId;
+
     private final Map<Integer, Optional<Outcome.Refused>> obstacles = new HashMap<>();
     private final Map<Integer, Optional<Outcome.Refused>> obstaclesToNewRows = new HashMap<>();
 
     FormerSchemas(TableDefinition table) {
         this.table = table;
+        this.newestId = table.schemaId();
     }
 
     /** Why logged rows in this schema are not stored, if they are not. Every release must judge that alike. */
     public Optional<Outcome.Refused> refusalFor(int schemaId) {
-        return schemaId >= table.schemaId()
+        return schemaId >= newestId
                 ? Optional.empty()
                 : obstacles.computeIfAbsent(
                         schemaId,
@@ -30,7 +35,7 @@ public final class FormerSchemas {
 
     /** Why new rows in this schema may not be stored, if they may not. No replay asks this. */
     public Optional<Outcome.Refused> refusalForNewRows(int schemaId) {
-        return schemaId >= table.schemaId()
+        return schemaId >= newestId
                 ? Optional.empty()
                 : obstaclesToNewRows.computeIfAbsent(
                         schemaId, _ -> table.history().replacedName(schemaId).map(this::refusalFor));

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.state;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.LoggedRows;
@@ -162,12 +163,12 @@ public final class Generations {
         return copies;
     }
 
-    /** Adds a batch of the log object at this position. */
-    void add(LogRecord.Append append, long position, long atMillis) {
-        int size = append.batch().length;
+    /** Adds the rows of an append in the log object at this position. */
+    void add(LogRecord.Append append, ByteBuffer batch, long position, long atMillis) {
+        int size = batch.remaining();
         grow(append.rows(), size, atMillis)
                 .logged
-                .add(position, append.schemaId(), packReferences.keep(append.batch()));
+                .add(position, append.schemaId(), packReferences.keep(batch));
         account(size, size);
     }
 

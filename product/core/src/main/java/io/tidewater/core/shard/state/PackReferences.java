@@ -93,7 +93,7 @@ public final class PackReferences {
         }
     }
 
-    ByteBuffer keep(byte[] batch) {
+    ByteBuffer keep(ByteBuffer batch) {
         return slabs.keep(batch, loggedBytes);
     }
 

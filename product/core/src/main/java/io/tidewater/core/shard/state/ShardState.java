@@ -1,5 +1,8 @@
 package io.tidewater.core.shard.state;
 
+import java.nio.ByteBuffer;
+import io.tidewater.core.format.record.FlatRecords;
+import io.tidewater.core.format.record.StreamLabel;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
@@ -72,6 +75,7 @@ public final class ShardState implements LogState {
     private final Map<String, RuleChanges> ruleChanges = new HashMap<>();
     private final ActiveTablets active = new ActiveTablets();
     private final RecentBatches recent = new RecentBatches();
+    private final KnownStreams knownStreams = new KnownStreams(this::find);
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
@@ -177,11 +181,56 @@ public final class ShardState implements LogState {
         }
 
         var outcomes = new ArrayList<Outcome>(object.records().size());
-        for (LogRecord record : object.records()) {
-            outcomes.add(apply(record));
-            rowlessFrom = Math.max(rowlessFrom, rowlessAfter(record));
+        if (object.records() instanceof FlatRecords flat) {
+            applyFlat(flat, outcomes);
+        } else {
+            object.records().forEach(record -> outcomes.add(applyAndNoteRows(record)));
         }
+        knownStreams.tidy();
         return outcomes;
+    }
+
+    /** The same as applying each record of the list, but it parses only the names that are new, and copies only the rows that it keeps. */
+    private void applyFlat(FlatRecords flat, List<Outcome> outcomes) {
+        var streams = new KnownStreams.@Nullable Known[flat.labels()];
+        int entry = 0;
+        for (int other = 0; other <= flat.others().size(); other++) {
+            for (int end = flat.entriesBefore(other); entry < end; entry++) {
+                outcomes.add(applyEntry(flat, entry, streams));
+            }
+            if (other < flat.others().size()) {
+                outcomes.add(applyAndNoteRows(flat.others().get(other)));
+            }
+        }
+    }
+
+    /** @param streams what the object's labels have been found to mean so far, which a record since may have changed */
+    private Outcome applyEntry(FlatRecords flat, int entry, KnownStreams.@Nullable Known[] streams) {
+        int number = flat.streamOf(entry);
+        KnownStreams.Known known = streams[number];
+        if (known == null || known.tablet().isDropped()) {
+            known = knownStreams.find(flat, number);
+            streams[number] = known;
+        }
+        if (known == null) {
+            StreamLabel label = flat.label(number);
+            return applyAndNoteRows(flat.headOf(entry, label.tablet(), label.stream()));
+        }
+        Tablet tablet = known.tablet();
+        LogRecord.Append head = flat.headOf(entry, tablet.ref(), known.stream());
+        ByteBuffer batch = flat.batchOf(entry);
+        (onlyGrows(head, tablet) ? lastGrown : lastChanged).add(tablet);
+        rowlessFrom = Math.max(rowlessFrom, rowlessAfter(head));
+        long before = tablet.streams().sizeBytes();
+        Outcome outcome = append(head, batch, tablet);
+        writerBytes += tablet.streams().sizeBytes() - before;
+        return outcome;
+    }
+
+    private Outcome applyAndNoteRows(LogRecord record) {
+        Outcome outcome = apply(record);
+        rowlessFrom = Math.max(rowlessFrom, rowlessAfter(record));
+        return outcome;
     }
 
     /**
@@ -245,11 +294,7 @@ public final class ShardState implements LogState {
         }
         switch (record) {
             case LogRecord.Append append -> {
-                return append(
-                        append,
-                        append.batch().length,
-                        tablet,
-                        () -> tablet.generations().add(append, position, writtenAtMillis));
+                return append(append, ByteBuffer.wrap(append.batch()), tablet);
             }
             case LogRecord.Uploaded uploaded -> {
                 return append(uploaded.append(), uploaded.batchBytes(), tablet, () -> {
@@ -387,6 +432,14 @@ public final class ShardState implements LogState {
                 });
     }
 
+    private Outcome append(LogRecord.Append append, ByteBuffer batch, Tablet tablet) {
+        return append(
+                append,
+                batch.remaining(),
+                tablet,
+                () -> tablet.generations().add(append, batch, position, writtenAtMillis));
+    }
+
     private Outcome append(LogRecord.Append append, int bytes, Tablet tablet, Runnable addRows) {
         if (append.commit()) {
             return commit(append, bytes, tablet, addRows);
@@ -493,6 +546,7 @@ public final class ShardState implements LogState {
         if (tablet != null && tablet.definition().id().equals(remove.tableId())) {
             lastChanged.add(tablet);
             tablet.remove();
+            knownStreams.noteRemoved(tablet);
             tablet.definition().schemas().forEach(schemas::release);
             writerBytes -= tablet.writerBytes();
             remove.files().forEach(garbage::addFile);
@@ -520,6 +574,7 @@ public final class ShardState implements LogState {
         for (Tablet tablet : List.copyOf(tablets.values())) {
             if (!wanted.contains(tablet.ref().table())) {
                 tablet.remove();
+                knownStreams.noteRemoved(tablet);
                 tablets.remove(new Key(tablet.ref().table(), tablet.index()));
             }
         }

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.state;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 
 /**
@@ -17,16 +18,23 @@ final class Slabs {
 
     private ByteBuffer slab = NONE;
 
-    /** The batch or a copy of it, given how many bytes the shard holds already. */
-    ByteBuffer keep(byte[] batch, long heldBytes) {
-        if (heldBytes < SMALL_BYTES || batch.length > SMALL_BYTES) {
-            return ByteBuffer.wrap(batch);
+    /**
+     * The batch or a copy of it, given how many bytes the shard holds already. One that is part of a larger array is always copied, since
+     * it would keep all of a log object in memory, with the repeats and the refused rows that nobody counts.
+     */
+    ByteBuffer keep(ByteBuffer batch, long heldBytes) {
+        int length = batch.remaining();
+        int from = batch.arrayOffset() + batch.position();
+        if (heldBytes < SMALL_BYTES || length > SMALL_BYTES) {
+            return length == batch.array().length
+                    ? batch
+                    : ByteBuffer.wrap(Arrays.copyOfRange(batch.array(), from, from + length));
         }
-        if (slab.remaining() < batch.length) {
+        if (slab.remaining() < length) {
             slab = ByteBuffer.allocate(SLAB_BYTES);
         }
-        ByteBuffer copy = slab.slice(slab.position(), batch.length);
-        slab.put(batch);
+        ByteBuffer copy = slab.slice(slab.position(), length);
+        slab.put(batch.array(), from, length);
         return copy;
     }
 

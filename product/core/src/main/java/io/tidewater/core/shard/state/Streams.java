@@ -97,6 +97,10 @@ public final class Streams {
         return Optional.ofNullable(copyOf(stream)).map(Streams::stateOf);
     }
 
+    boolean has(String stream) {
+        return appendedTo(stream) != null;
+    }
+
     public List<StreamEntry> entries() {
         return copies().toList();
     }

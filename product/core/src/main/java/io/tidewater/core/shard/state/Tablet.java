@@ -53,6 +53,9 @@ public final class Tablet {
     ActiveTablets.@Nullable Meter meter;
     long lastWriteMillis;
 
+    /** Kept by {@link KnownStreams}. */
+    boolean hasKnownStreams;
+
     Tablet(
             TableDefinition definition,
             int index,
