@@ -1,7 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.core.format.Levels;
-import io.tidewater.core.format.record.SavedDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -16,9 +14,11 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.pack.CheckedRange;
@@ -83,8 +83,14 @@ class StoredFuzzTest {
     void flatLogObjects() {
         String key = Keys.log(SHARD, 2);
         var batch = new LogRecord.Append(TABLET, "s", 1, 0, 1, 0, "cursor", 2, ROWS, new SavedDigest(1, 2, 3));
-        byte[] stored = logged.with(List.of(batch, new LogRecord.Seal(TABLET), batch)).encodeFlat(Levels.NEWEST).bytes();
-        fuzz(Envelope.FLAT_LOG, key, stored, bytes -> List.copyOf(LogObject.decode(key, bytes).records()));
+        byte[] stored = logged.with(List.of(batch, new LogRecord.Seal(TABLET), batch))
+                .encodeFlat(Levels.NEWEST)
+                .bytes();
+        fuzz(
+                Envelope.FLAT_LOG,
+                key,
+                stored,
+                bytes -> List.copyOf(LogObject.decode(key, bytes).records()));
     }
 
     @Test

@@ -1,8 +1,5 @@
 package io.tidewater.core.format;
 
-import java.nio.ByteOrder;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.github.luben.zstd.Zstd;
@@ -13,8 +10,11 @@ import io.tidewater.api.rows.Zstandard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * The wrapping of everything that the core stores: {@code "TW"}, a kind, the format version, the stored and the
@@ -140,7 +140,8 @@ public enum Envelope {
             throw corrupt(key, "states the wrong length");
         }
         ByteBuffer body = payload.slice(Integer.BYTES, bodyBytes);
-        return new WithBody<>(readValue(key, payload.position(Integer.BYTES + bodyBytes).slice(), type, true), body);
+        return new WithBody<>(
+                readValue(key, payload.position(Integer.BYTES + bodyBytes).slice(), type, true), body);
     }
 
     /** Whether the object says that it is of this kind. Only reading it checks the rest. */

@@ -1,9 +1,9 @@
 package io.tidewater.core.format;
 
-import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -81,7 +81,8 @@ final class Scratch extends ByteArrayOutputStream {
             int room = Math.max(bound, (int) Math.min(2L * bound, MOST_KEPT_BYTES));
             compressed = new byte[before + room + after];
         }
-        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, payload.array(), payload.position(), size);
+        int length = zstd.setLevel(level)
+                .compressByteArray(compressed, before, bound, payload.array(), payload.position(), size);
         return Arrays.copyOf(compressed, before + length + after);
     }
 }

@@ -1,8 +1,8 @@
 package io.tidewater.core.log;
 
-import io.tidewater.core.format.Envelope;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.runtime.Environment;
@@ -181,17 +181,17 @@ final class SegmentWriter {
         if (slot.settled.isDone()) {
             return;
         }
-        slot.stored = slot.writes.stream()
-                .filter(write -> write.has(held))
-                .findAny()
-                .orElse(null);
+        slot.stored =
+                slot.writes.stream().filter(write -> write.has(held)).findAny().orElse(null);
         slot.settled.complete(null);
         for (Slot each : slots) {
             if (each.position == storedThrough + 1 && each.stored != null) {
                 if (each.stored.leaves()) {
                     look();
                 } else {
-                    checks.stored(each.stored.object(), each.stored.encoded().resultNow().bytes());
+                    checks.stored(
+                            each.stored.object(),
+                            each.stored.encoded().resultNow().bytes());
                     storedThrough++;
                 }
             }

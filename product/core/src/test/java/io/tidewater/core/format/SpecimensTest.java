@@ -21,11 +21,12 @@ class SpecimensTest {
         return StoredKind.ALL;
     }
 
+    /** A flat log object's CBOR is a log object, and {@code FlatLogTest} holds the rest of it to its layout. */
     @Test
     void everyEnvelopeOfCborHasOne() {
         assertThat(kinds())
                 .map(StoredKind::envelope)
-                .containsAll(EnumSet.complementOf(EnumSet.of(Envelope.PACK_BLOCK)));
+                .containsAll(EnumSet.complementOf(EnumSet.of(Envelope.PACK_BLOCK, Envelope.FLAT_LOG)));
     }
 
     /** A level that has no specimens yet may still change, but an addition to a released level would reach its nodes. */

@@ -58,7 +58,9 @@ public final class LogBenchmark {
             streams.add(new LogRecord.Open(new TabletRef(table.name(), id, 0), "job-" + i, "writer", 0));
             state.apply(next(
                     state,
-                    List.of(new LogRecord.Create(table, new BaseTable("v0", null, null, false), i), streams.getLast())));
+                    List.of(
+                            new LogRecord.Create(table, new BaseTable("v0", null, null, false), i),
+                            streams.getLast())));
         }
         start = state.snapshot();
     }
@@ -82,7 +84,9 @@ public final class LogBenchmark {
             LogObject object = next(owner, batches(offsets));
             LogObject.Encoded encoded = time(
                     costs.get(0),
-                    () -> level >= 5 ? object.encodeFlat(Levels.NEWEST) : new LogObject.Encoded(object, object.encode()));
+                    () -> level >= 5
+                            ? object.encodeFlat(Levels.NEWEST)
+                            : new LogObject.Encoded(object, object.encode()));
             time(costs.get(1), () -> owner.apply(encoded.object()));
             time(costs.get(2), () -> standby.apply(LogObject.decode(object.key(), encoded.bytes())));
             stored.add(encoded.bytes());
@@ -97,7 +101,8 @@ public final class LogBenchmark {
             throw new IllegalStateException("some batches were not stored");
         }
         costs.forEach(cost -> System.out.printf("%6d (%5d)", cost.nanos / all, cost.bytes / all));
-        System.out.printf("%7d%n", stored.stream().mapToLong(bytes -> bytes.length).sum() / all);
+        System.out.printf(
+                "%7d%n", stored.stream().mapToLong(bytes -> bytes.length).sum() / all);
     }
 
     private List<LogRecord> batches(long[] offsets) {
@@ -108,7 +113,8 @@ public final class LogBenchmark {
             var rows = new byte[batchBytes];
             random.nextBytes(rows);
             var digest = new SavedDigest(random.nextLong(), random.nextLong(), random.nextLong());
-            records.add(new LogRecord.Append(open.tablet(), open.stream(), 1, offsets[number]++, 0, 0, null, 1, rows, digest));
+            records.add(new LogRecord.Append(
+                    open.tablet(), open.stream(), 1, offsets[number]++, 0, 0, null, 1, rows, digest));
         }
         return records;
     }

@@ -255,6 +255,9 @@ class FrozenOwnerTest {
 
     private static LogObject logObjectIn(Request request) {
         return Envelope.FLAT_LOG.isKindOf(request.body())
- ? Envelope.FLAT_LOG.readWithBody(request.path(), request.body(), LogObject.class).value() : Envelope.LOG.read(request.path(), request.body(), LogObject.class);
+                ? Envelope.FLAT_LOG
+                        .readWithBody(request.path(), request.body(), LogObject.class)
+                        .value()
+                : Envelope.LOG.read(request.path(), request.body(), LogObject.class);
     }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.format.record.FlatRecords;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -10,6 +9,7 @@ import io.tidewater.core.format.LogPlace;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.UploadKey;
+import io.tidewater.core.format.record.FlatRecords;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -249,7 +249,11 @@ public final class TrueHistory {
         List<LogRecord> records = List.copyOf(object.records());
         List<Outcome> outcomes = shardState.apply(object.with(records));
         if (object.records() instanceof FlatRecords flat) {
-            world.coverage().count(flat.others().isEmpty() ? "a flat object had only batches" : "a flat object had other records");
+            world.coverage()
+                    .count(
+                            flat.others().isEmpty()
+                                    ? "a flat object had only batches"
+                                    : "a flat object had other records");
         }
         world.note(() -> "  epoch " + object.epoch() + " " + records);
         Snapshot state = shardState.snapshot();

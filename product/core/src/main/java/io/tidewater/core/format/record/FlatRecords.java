@@ -144,7 +144,8 @@ public final class FlatRecords extends AbstractList<LogRecord> implements Random
 
     public StreamLabel label(int stream) {
         try {
-            return StreamLabel.read(body.slice(labelStarts[stream], labelBytes(stream)).order(body.order()));
+            return StreamLabel.read(
+                    body.slice(labelStarts[stream], labelBytes(stream)).order(body.order()));
         } catch (RuntimeException e) {
             throw Envelope.unreadable(key, e);
         }

@@ -65,7 +65,8 @@ final class FlatWriter {
     }
 
     private int numberOf(LogRecord.Append batch) {
-        int hash = 31 * batch.stream().hashCode() + Objects.hashCode(batch.tablet().tableId());
+        int hash =
+                31 * batch.stream().hashCode() + Objects.hashCode(batch.tablet().tableId());
         int slot = (hash ^ hash >>> Short.SIZE) & (seen.length - 1);
         int earlier = seen[slot] - 1;
         seen[slot] = entries + 1;

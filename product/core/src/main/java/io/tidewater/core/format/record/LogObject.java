@@ -163,6 +163,8 @@ public record LogObject(
     }
 
     public boolean holdsClaim() {
-        return records.size() == 1 && !(records instanceof FlatRecords) && records.getFirst() instanceof LogRecord.Claim;
+        return records.size() == 1
+                && !(records instanceof FlatRecords)
+                && records.getFirst() instanceof LogRecord.Claim;
     }
 }

@@ -1,12 +1,12 @@
 package io.tidewater.core.shard.state;
 
-import java.nio.ByteBuffer;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.format.record.LogRecord;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -166,9 +166,7 @@ public final class Generations {
     /** Adds the rows of an append in the log object at this position. */
     void add(LogRecord.Append append, ByteBuffer batch, long position, long atMillis) {
         int size = batch.remaining();
-        grow(append.rows(), size, atMillis)
-                .logged
-                .add(position, append.schemaId(), packReferences.keep(batch));
+        grow(append.rows(), size, atMillis).logged.add(position, append.schemaId(), packReferences.keep(batch));
         account(size, size);
     }
 

@@ -1,7 +1,7 @@
 package io.tidewater.core.shard.state;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Where a busy shard keeps its logged batches. They live for seconds, so as small arrays each would be copied during a

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +47,9 @@ class FlatLogTest {
     void randomRecordsGiveTheSameOutcomesAndStateInEitherEncoding() {
         var seen = new HashSet<Object>();
         for (int round = 0; round < 3000; round++) {
-            List<LogRecord> records = Stream.generate(this::anyRecord).limit(1 + random.nextInt(12)).toList();
+            List<LogRecord> records = Stream.generate(this::anyRecord)
+                    .limit(1 + random.nextInt(12))
+                    .toList();
             for (Outcome outcome : logBothWays(records)) {
                 seen.add(outcome instanceof Outcome.Refused refused ? refused.code() : outcome);
             }
@@ -76,7 +80,8 @@ class FlatLogTest {
                 batch(byName, "s", 0)));
 
         assertThat(outcomes.get(5)).hasFieldOrPropertyWithValue("code", ErrorCode.NO_SUCH_TABLE);
-        assertThat(flat.find(next).streams().stateOf("s").orElseThrow().nextOffset()).isEqualTo(1);
+        assertThat(flat.find(next).streams().stateOf("s").orElseThrow().nextOffset())
+                .isEqualTo(1);
     }
 
     @Test
@@ -105,12 +110,30 @@ class FlatLogTest {
     }
 
     @Test
+    void theLayoutIsTheOneThatTheFormatsPageDescribes() {
+        var batch = new LogRecord.Append(CLICKS, "s", 1, 2, 3, 4, "é", 5, new byte[] {6, 7}, new SavedDigest(8, 9, 10));
+        LogObject object = nextWith(List.of(batch, new LogRecord.Seal(CLICKS)));
+        var body = ByteBuffer.allocate(119).order(ByteOrder.LITTLE_ENDIAN);
+        body.putInt(1).putInt(1).putInt(4).put("é".getBytes(UTF_8)).put(new byte[] {6, 7});
+        body.putInt(0).putInt(5).putLong(1).putLong(2).putLong(3);
+        body.putLong(8).putLong(9).putLong(10).putInt(4).putInt(2).putInt(2);
+        body.putInt(1).putInt(27).putInt(0).putInt(10).putInt(4).put("web.clicksid-1s".getBytes(UTF_8));
+
+        Envelope.WithBody<LogObject> stored = Envelope.FLAT_LOG.readWithBody(
+                object.key(), object.encodeFlat(Levels.NEWEST).bytes(), LogObject.class);
+
+        assertThat(stored.body()).isEqualTo(body.flip());
+        assertThat(stored.value()).isEqualTo(object.with(List.of(new LogRecord.Seal(CLICKS))));
+    }
+
+    @Test
     void onlyAnObjectWithAStreamsBatchNeedsLevelFive() {
         LogObject seal = nextWith(List.of(new LogRecord.Seal(CLICKS)));
         LogObject rows = nextWith(List.of(batch(CLICKS, "s", 0)));
 
         assertThat(seal.encodeFlat(Levels.NEWEST).bytes()).isEqualTo(seal.encode());
-        assertThat(Envelope.versionAt(ByteBuffer.wrap(rows.encodeFlat(Levels.NEWEST).bytes())))
+        assertThat(Envelope.versionAt(
+                        ByteBuffer.wrap(rows.encodeFlat(Levels.NEWEST).bytes())))
                 .isEqualTo(5);
         assertThatThrownBy(() -> rows.encodeFlat(4)).hasMessageContaining("needs level 5");
     }
@@ -119,7 +142,13 @@ class FlatLogTest {
     void aKeptBatchDoesNotHoldOnToItsObject() {
         logBothWays(List.of(create(CLICKS), open(CLICKS, "s"), batch(CLICKS, "s", 0), batch(CLICKS, "s", 0)));
 
-        ByteBuffer kept = flat.find(CLICKS).generations().unmerged().getFirst().logged().getFirst().batch();
+        ByteBuffer kept = flat.find(CLICKS)
+                .generations()
+                .unmerged()
+                .getFirst()
+                .logged()
+                .getFirst()
+                .batch();
         assertThat(kept.array()).hasSize(kept.remaining());
     }
 
@@ -197,7 +226,9 @@ class FlatLogTest {
         List<String> names = Stream.generate(() -> Long.toHexString(random.nextLong() | Long.MIN_VALUE))
                 .limit(300_000)
                 .toList();
-        var read = (FlatRecords) nextWith(names.stream().<LogRecord>map(name -> batch(CLICKS, name, 0)).toList())
+        var read = (FlatRecords) nextWith(names.stream()
+                        .<LogRecord>map(name -> batch(CLICKS, name, 0))
+                        .toList())
                 .encodeFlat(Levels.NEWEST)
                 .object()
                 .records();
@@ -230,6 +261,7 @@ class FlatLogTest {
     }
 
     private static LogRecord.Append batch(TabletRef ref, String stream, long offset) {
-        return new LogRecord.Append(ref, stream, 1, offset, 0, 0, null, 1, new byte[] {1}, new SavedDigest(offset, 0, 0));
+        return new LogRecord.Append(
+                ref, stream, 1, offset, 0, 0, null, 1, new byte[] {1}, new SavedDigest(offset, 0, 0));
     }
 }
