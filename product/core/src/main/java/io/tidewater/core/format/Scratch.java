@@ -59,7 +59,7 @@ final class Scratch extends ByteArrayOutputStream {
         long left = 0;
         zstd.setLevel(level);
         for (int sample = 0; sample < samples; sample++) {
-            int from = payload.position() + size / samples * sample;
+            int from = payload.arrayOffset() + payload.position() + size / samples * sample;
             left += zstd.compressByteArray(compressed, 0, compressed.length, payload.array(), from, length);
         }
         return 1 - (double) left / (samples * length);
@@ -81,8 +81,8 @@ final class Scratch extends ByteArrayOutputStream {
             int room = Math.max(bound, (int) Math.min(2L * bound, MOST_KEPT_BYTES));
             compressed = new byte[before + room + after];
         }
-        int length = zstd.setLevel(level)
-                .compressByteArray(compressed, before, bound, payload.array(), payload.position(), size);
+        int from = payload.arrayOffset() + payload.position();
+        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, payload.array(), from, size);
         return Arrays.copyOf(compressed, before + length + after);
     }
 }

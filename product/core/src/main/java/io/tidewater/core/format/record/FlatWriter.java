@@ -120,7 +120,7 @@ final class FlatWriter {
         for (int label = 0; label < labelCount; label++) {
             out.putInt(labelLengths[label]);
         }
-        out.put(labels.array(), 0, labels.position());
+        out.put(labels.slice(0, labels.position()));
     }
 
     /** The entry goes at {@code at}, and its cursor and rows at the buffer's position. */
