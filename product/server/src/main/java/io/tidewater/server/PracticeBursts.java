@@ -97,12 +97,15 @@ final class PracticeBursts {
     private long runJob(int number, boolean reads) {
         String table = nameOf(number);
         try (Tidewater job = cluster.connect(number)) {
-            job.checkpoint(table);
+            // The two steps take the path of a checkpoint that outlasts its seal, as the last ones of a real burst do.
+            var _ = number % 10 == 3 ? job.finish(job.seal(table)) : job.checkpoint(table);
             if (!reads) {
                 return 0;
             }
             long rows = 0;
-            try (Scan scan = job.scan(table, ScanRequest.all().withBaseOnly(true))) {
+            String everyRow = number % 4 == 0 ? "at >= '1970-01-01T00:00:00Z'" : null;
+            try (Scan scan =
+                    job.scan(table, ScanRequest.all().withBaseOnly(true).withWhere(everyRow))) {
                 for (RowBatch batch : scan) {
                     rows += batch.rowCount();
                 }
