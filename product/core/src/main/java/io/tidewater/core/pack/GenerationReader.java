@@ -28,9 +28,15 @@ public final class GenerationReader {
     /** Few pieces of a pass are larger, and an array of their own costs those little beside their work. */
     private static final int LARGEST_KEPT_BYTES = 4 << 20;
 
+    /** One for each core, but no more than a 64th of the heap. */
+    private static final int MOST_KEPT = Math.clamp(
+            Runtime.getRuntime().maxMemory() / 64 / LARGEST_KEPT_BYTES,
+            1,
+            Runtime.getRuntime().availableProcessors());
+
     /** The buffers that passes read into. The last one used is taken first, since the processor still has it in its cache. */
     private final BlockingDeque<byte[]> buffers =
-            new LinkedBlockingDeque<>(Runtime.getRuntime().availableProcessors());
+            new LinkedBlockingDeque<>(MOST_KEPT);
 
     private final ObjectStore store;
     private final PackCache cache;

@@ -38,21 +38,27 @@ public final class FilePages {
     private record Page(byte[] slab, int start, boolean isPooled) {}
 
     private final Deque<Page> free = new ArrayDeque<>();
-    private long pagesLeftToMake;
+    private final long mostPages;
+    private long madePages;
 
     /** It takes its memory only as files need it, and then keeps it. */
     public FilePages(long mostBytes) {
-        this.pagesLeftToMake = mostBytes / PAGE_BYTES;
+        this.mostPages = mostBytes / PAGE_BYTES;
     }
 
     public Writer newFile() {
         return new Writer();
     }
 
+    /** The memory that it has taken so far. */
+    synchronized long sizeBytes() {
+        return madePages * PAGE_BYTES;
+    }
+
     private synchronized Page take() {
-        if (free.isEmpty() && pagesLeftToMake > 0) {
-            int pages = (int) Math.min(SLAB_PAGES, pagesLeftToMake);
-            pagesLeftToMake -= pages;
+        if (free.isEmpty() && madePages < mostPages) {
+            int pages = (int) Math.min(SLAB_PAGES, mostPages - madePages);
+            madePages += pages;
             var slab = new byte[pages * PAGE_BYTES];
             for (int page = 0; page < pages; page++) {
                 free.addLast(new Page(slab, page * PAGE_BYTES, true));

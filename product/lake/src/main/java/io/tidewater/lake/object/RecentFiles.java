@@ -18,14 +18,15 @@ public final class RecentFiles {
     private record Kept(Body body, long sinceNanos) {}
 
     private final FilePages pages;
-    private final long mostBytes;
-    private final SequencedMap<String, Kept> files = new LinkedHashMap<>();
-    private long bytes;
+    private final long memoryBytes;
+    private final Shelf inPages = new Shelf();
 
-    /** An eighth of the memory is left for files that are being written, and for the unused ends of pages. */
+    /** Manifests, and the smallest and the largest data files. They get the memory that pages have not taken. */
+    private final Shelf inArrays = new Shelf();
+
     public RecentFiles(long memoryBytes) {
-        this.pages = new FilePages(memoryBytes);
-        this.mostBytes = memoryBytes - memoryBytes / 8;
+        this.pages = new FilePages(memoryBytes - memoryBytes / 5);
+        this.memoryBytes = memoryBytes;
     }
 
     /** Where to write the data files that will be added. */
@@ -35,9 +36,11 @@ public final class RecentFiles {
 
     /** The upload must not have ended yet. */
     public synchronized void add(Upload upload) {
-        if (upload.body().size() <= mostBytes && !files.containsKey(upload.key())) {
-            files.put(upload.key(), new Kept(FilePages.share(upload.body()), System.nanoTime()));
-            bytes += upload.body().size();
+        Body body = upload.body();
+        if (body instanceof Body.InArray) {
+            inArrays.add(upload.key(), body, roomForArrays());
+        } else {
+            inPages.add(upload.key(), body, roomInPages());
         }
         dropOld();
     }
@@ -46,7 +49,7 @@ public final class RecentFiles {
         Body body;
         synchronized (this) {
             dropOld();
-            Kept kept = files.get(key);
+            Kept kept = inPages.files.getOrDefault(key, inArrays.files.get(key));
             if (kept == null) {
                 return null;
             }
@@ -59,13 +62,40 @@ public final class RecentFiles {
         }
     }
 
+    /** The other pages are left for files that are being written, and for the unused ends of pages. */
+    private long roomInPages() {
+        return memoryBytes / 10 * 7;
+    }
+
+    private long roomForArrays() {
+        return memoryBytes - pages.sizeBytes();
+    }
+
     private void dropOld() {
-        long now = System.nanoTime();
-        while (!files.isEmpty()
-                && (bytes > mostBytes || now - files.firstEntry().getValue().sinceNanos > KEEP_NANOS)) {
-            Body oldest = files.pollFirstEntry().getValue().body;
-            bytes -= oldest.size();
-            oldest.release();
+        inPages.trim(roomInPages());
+        inArrays.trim(roomForArrays());
+    }
+
+    /** Files in the order of their age. */
+    private static final class Shelf {
+        final SequencedMap<String, Kept> files = new LinkedHashMap<>();
+        private long bytes;
+
+        void add(String key, Body body, long roomBytes) {
+            if (body.size() <= roomBytes && !files.containsKey(key)) {
+                files.put(key, new Kept(FilePages.share(body), System.nanoTime()));
+                bytes += body.size();
+            }
+        }
+
+        void trim(long roomBytes) {
+            long now = System.nanoTime();
+            while (!files.isEmpty()
+                    && (bytes > roomBytes || now - files.firstEntry().getValue().sinceNanos > KEEP_NANOS)) {
+                Body oldest = files.pollFirstEntry().getValue().body;
+                bytes -= oldest.size();
+                oldest.release();
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class FilePagesTest {
     private static final int FILE_BYTES = 100_000;
 
-    private final RecentFiles recent = new RecentFiles(4 * FILE_BYTES);
+    private final RecentFiles recent = new RecentFiles(5 * FILE_BYTES);
     private final FilePages pages = recent.pages();
 
     @Test
@@ -106,6 +106,19 @@ class FilePagesTest {
 
         assertThat(recent.find("slow")).isNull();
         assertThat(slow.toArray()).isEqualTo(bytes(-1, FILE_BYTES));
+    }
+
+    @Test
+    void filesInArraysGetOnlyTheMemoryThatPagesHaveNotTaken() {
+        var large = new Upload("large", new byte[4 * FILE_BYTES]);
+        recent.add(large);
+        assertThat(recent.find("large")).isSameAs(large.bytes());
+
+        write(bytes(1, FILE_BYTES)).release();
+        recent.add(new Upload("manifest", new byte[1000]));
+
+        assertThat(recent.find("large")).isNull();
+        assertThat(recent.find("manifest")).hasSize(1000);
     }
 
     private Body write(byte[] bytes) {
