@@ -10,9 +10,22 @@ import java.nio.ByteBuffer;
  * them. It takes only columns that are not nested. It checks the structure, and trusts the values to have been validated.
  */
 public final class BatchCursor {
+    /**
+     * What the encoding of a column depends on. Working it out takes longer than stepping over a few rows.
+     *
+     * @param width the bytes of each value, or 0 if they have lengths
+     */
+    public record Shape(boolean nullable, int width) {
+        public static Shape of(Field field) {
+            Layout layout = Layout.of(field.type());
+            int wide = Layout.isWide(field.type()) ? Layout.WIDE_BYTES : 0;
+            return new Shape(!field.required(), layout == Layout.BYTES ? wide : layout.slotBytes());
+        }
+    }
+
     private final BatchInput in;
     private final int rows;
-    private BatchInput lengths;
+    private int lengthAt;
     private int nulls = NO_NULLS;
     private int present;
     private int valuesAt;
@@ -21,26 +34,18 @@ public final class BatchCursor {
     public BatchCursor(ByteBuffer batch, int columns) {
         in = BatchInput.of(batch);
         rows = in.checkSlots(in.readVarint(), columns);
-        lengths = in;
     }
 
     public int rows() {
         return rows;
     }
 
-    /** Moves to the next column, which is this field. */
-    public void next(Field field) {
-        nulls = in.readNulls(!field.required(), rows);
+    /** Moves to the next column, which has this shape. */
+    public void next(Shape column) {
+        nulls = in.readNulls(column.nullable, rows);
         present = nulls == NO_NULLS ? rows : rows - in.countNulls(nulls, rows);
-        Layout layout = Layout.of(field.type());
-        if (layout != Layout.BYTES) {
-            valuesAt = in.take((long) present * layout.slotBytes());
-        } else if (Layout.isWide(field.type())) {
-            valuesAt = in.take((long) present * Layout.WIDE_BYTES);
-        } else {
-            lengths = in.from(in.position());
-            valuesAt = in.take(in.sumLengths(present));
-        }
+        lengthAt = in.position();
+        valuesAt = in.take(column.width == 0 ? in.sumLengths(present) : (long) present * column.width);
     }
 
     /** Fails if the batch goes on after this column. */
@@ -74,6 +79,12 @@ public final class BatchCursor {
 
     /** In a column of strings or binaries, the length of the next value that is not null. */
     public int nextLength() {
-        return lengths.readVarint();
+        if (in.bytes[lengthAt] >= 0) {
+            return in.bytes[lengthAt++];
+        }
+        BatchInput rest = in.from(lengthAt);
+        int length = rest.readVarint();
+        lengthAt = rest.position();
+        return length;
     }
 }

@@ -35,8 +35,7 @@ public final class GenerationReader {
             Runtime.getRuntime().availableProcessors());
 
     /** The buffers that passes read into. The last one used is taken first, since the processor still has it in its cache. */
-    private final BlockingDeque<byte[]> buffers =
-            new LinkedBlockingDeque<>(MOST_KEPT);
+    private final BlockingDeque<byte[]> buffers = new LinkedBlockingDeque<>(MOST_KEPT);
 
     private final ObjectStore store;
     private final PackCache cache;

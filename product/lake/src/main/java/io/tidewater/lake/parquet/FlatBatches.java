@@ -10,6 +10,7 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Effort;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +66,12 @@ public final class FlatBatches extends GroupPart {
     public @Nullable Extremes extremesOf(int column) {
         long least = Long.MAX_VALUE;
         long greatest = Long.MIN_VALUE;
+        var shapes = new BatchCursor.Shape[column + 1];
+        Arrays.setAll(shapes, each -> BatchCursor.Shape.of(schema.field(each)));
         for (Block block : run) {
             var batch = new BatchCursor(block.bytes(), schema.size());
-            for (int each = 0; each <= column; each++) {
-                batch.next(schema.field(each));
+            for (BatchCursor.Shape shape : shapes) {
+                batch.next(shape);
             }
             if (batch.present() < batch.rows()) {
                 return null;
@@ -108,15 +111,15 @@ public final class FlatBatches extends GroupPart {
                 cursors[i] = new BatchCursor(run.get(i).bytes(), schema.size());
             }
         }
-        Field field = schema.field(leaf.positions().getFirst());
+        var shape = BatchCursor.Shape.of(schema.field(leaf.positions().getFirst()));
         int width = leaf.width();
         var saver = new ColumnSaver(leaf, work, work.block, effort);
         for (BatchCursor batch : cursors) {
             OpenPage page = saver.pageWithRoom();
-            batch.next(field);
+            batch.next(shape);
             if (batch.present() < batch.rows()) {
                 page.definitions.addUnless(batch.bytes(), batch.nullsAt(), batch.rows());
-            } else if (!field.required() && batch.rows() > 0) {
+            } else if (shape.nullable() && batch.rows() > 0) {
                 page.definitions.add(1, batch.rows());
             }
             page.slots += batch.rows();
@@ -130,7 +133,8 @@ public final class FlatBatches extends GroupPart {
         if (width == Leaf.VARIABLE) {
             addWithLengths(batch, out);
         } else if (batch.valuesBytes() == batch.present() * width) {
-            out.write(batch.bytes(), batch.valuesAt(), batch.valuesBytes());
+            int at = out.extend(batch.valuesBytes());
+            ByteSink.copy(batch.bytes(), batch.valuesAt(), out.array(), at, batch.valuesBytes());
         } else {
             // A decimal is stored in the fewest bytes that its precision needs. A long is little-endian, and a wider
             // one big-endian.
