@@ -8,6 +8,7 @@ import io.tidewater.api.schema.Type;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,13 +48,10 @@ final class BatchHasher {
         long lastRow;
 
         void add(long value, Slots slots, int slot) {
-            all += mix(value + slots.place(slot));
-            addToEnds(value, slots, slot);
-        }
-
-        void addToEnds(long value, Slots slots, int slot) {
+            long placed = mix(value + slots.place(slot));
+            all += placed;
             if (slot < slots.firstEnd()) {
-                firstRow += mix(value + slots.place(slot));
+                firstRow += placed;
             }
             if (slot >= slots.lastStart()) {
                 lastRow += mix(value + slots.placeInLastRow(slot));
@@ -63,7 +61,7 @@ final class BatchHasher {
 
     private final BatchInput in;
     private final boolean mixesBytes;
-    private final BytesHasher texts = new BytesHasher();
+    private final CRC32C checksum = new CRC32C();
     private final Sums floating = new Sums();
     private final Sums exact = new Sums();
 
@@ -100,14 +98,6 @@ final class BatchHasher {
         boolean floats = isFloating(type);
         Sums sums = floats || pathsFloat ? floating : exact;
         long seed = mix(field.id());
-        if (slots.paths() == null && !type.isNested()) {
-            if (hasLengths) {
-                hashTexts(seed, slots, nulls, lengths);
-            } else {
-                hashFixed(layout, seed, slots, nulls, sums);
-            }
-            return;
-        }
         int[] keyedPaths = isKey ? slots.paths() : null;
         int items = 0;
         int firstItems = 0;
@@ -117,16 +107,10 @@ final class BatchHasher {
                 continue;
             }
             int length = hasLengths ? lengths.readVarint() : 0;
-            boolean isText = layout == Layout.BYTES && hasLengths;
-            long value = seed;
-            if (isText) {
-                value += texts.hash(in.bytes, in.take(length), length);
-            } else {
-                value += type.isNested() ? length : valueAt(layout, in.take(widthOf(layout)));
-            }
+            long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
             sums.add(value, slots, slot);
-            if (mixesBytes && isText && length > 0) {
-                floating.add(seed + texts.chained(), slots, slot);
+            if (mixesBytes && layout == Layout.BYTES && length > 0) {
+                floating.add(seed + mixLastBytes(length), slots, slot);
             }
             items += length;
             firstItems += slot < slots.firstEnd() ? length : 0;
@@ -160,43 +144,6 @@ final class BatchHasher {
         }
     }
 
-    /** A column of values of one width that is in no map. Nearly all values are here or in {@link #hashTexts}, so both keep their sums in registers. */
-    private void hashFixed(Layout layout, long seed, Slots slots, int nulls, Sums sums) {
-        int width = widthOf(layout);
-        int at = in.take((long) width * countPresent(nulls, slots.count()));
-        long all = 0;
-        for (int slot = 0; slot < slots.count(); slot++) {
-            if (!in.isNull(nulls, slot)) {
-                long value = seed + valueAt(layout, at);
-                at += width;
-                all += mix(value + slot * STRIDE);
-                sums.addToEnds(value, slots, slot);
-            }
-        }
-        sums.all += all;
-    }
-
-    /** A column of strings or binaries that is in no map. */
-    private void hashTexts(long seed, Slots slots, int nulls, BatchInput lengths) {
-        long allChecksums = 0;
-        long allChains = 0;
-        for (int slot = 0; slot < slots.count(); slot++) {
-            if (!in.isNull(nulls, slot)) {
-                int length = lengths.readVarint();
-                long checksum = seed + texts.hash(in.bytes, in.take(length), length);
-                allChecksums += mix(checksum + slot * STRIDE);
-                exact.addToEnds(checksum, slots, slot);
-                if (mixesBytes && length > 0) {
-                    long chain = seed + texts.chained();
-                    allChains += mix(chain + slot * STRIDE);
-                    floating.addToEnds(chain, slots, slot);
-                }
-            }
-        }
-        exact.all += allChecksums;
-        floating.all += allChains;
-    }
-
     private static boolean isFloating(Type type) {
         Layout layout = Layout.of(type);
         return layout == Layout.FLOATS || layout == Layout.DOUBLES;
@@ -218,31 +165,50 @@ final class BatchHasher {
     }
 
     private int countPresent(int nulls, int slots) {
-        return nulls == NO_NULLS ? slots : slots - in.countNulls(nulls, slots);
+        int present = slots;
+        for (int slot = 0; nulls != NO_NULLS && slot < slots; slot++) {
+            present -= in.isNull(nulls, slot) ? 1 : 0;
+        }
+        return present;
     }
 
-    /** For a type without lengths or children. */
-    private static int widthOf(Layout layout) {
-        return layout == Layout.BYTES ? Layout.WIDE_BYTES : layout.slotBytes();
-    }
-
-    /** For such a type too. Every NaN counts as the same. */
-    private long valueAt(Layout layout, int at) {
+    /** Every NaN counts as the same. */
+    private long next(Layout layout, int length) {
         return switch (layout) {
-            case BOOLEANS -> in.bytes[at];
-            case INTS -> LittleEndian.getInt(in.bytes, at);
-            case LONGS -> LittleEndian.getLong(in.bytes, at);
-            case FLOATS -> Float.floatToIntBits(Float.intBitsToFloat(LittleEndian.getInt(in.bytes, at)));
-            case DOUBLES -> Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(in.bytes, at)));
-            case BYTES -> wideValueAt(at);
-            case REPEATED, STRUCTS -> throw new IllegalArgumentException(layout + " have no value of their own");
+            case BOOLEANS -> in.bytes[in.take(1)];
+            case INTS -> LittleEndian.getInt(in.bytes, in.take(4));
+            case LONGS -> LittleEndian.getLong(in.bytes, in.take(8));
+            case FLOATS -> Float.floatToIntBits(Float.intBitsToFloat(LittleEndian.getInt(in.bytes, in.take(4))));
+            case DOUBLES ->
+                Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(in.bytes, in.take(8))));
+            case BYTES, REPEATED, STRUCTS -> length;
         };
     }
 
-    /** A decimal that fits in a long gives that long, as it did before it was widened. */
-    private long wideValueAt(int at) {
+    private long nextBytes(Type.Kind kind, int length) {
+        if (kind == Type.Kind.STRING || kind == Type.Kind.BINARY) {
+            checksum.reset();
+            checksum.update(in.bytes, in.take(length), length);
+            return checksum.getValue() << Integer.SIZE | length;
+        }
+        // A decimal that fits in a long gives that long, as it did before it was widened.
+        int at = in.take(Layout.WIDE_BYTES);
         long low = (long) BIG_LONG.get(in.bytes, at + Long.BYTES);
         return low + mix((long) BIG_LONG.get(in.bytes, at) - (low >> (Long.SIZE - 1)));
+    }
+
+    private long mixLastBytes(int length) {
+        int end = in.position();
+        int at = end - length;
+        long hash = length;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+            hash = mix(hash + LittleEndian.getLong(in.bytes, at));
+        }
+        long rest = 0;
+        for (; at < end; at++) {
+            rest = rest << Byte.SIZE | Byte.toUnsignedLong(in.bytes[at]);
+        }
+        return mix(hash + rest);
     }
 
     /** SplitMix64's finalizer, which takes 0 to 0. */
