@@ -16,12 +16,20 @@ import io.tidewater.api.schema.Schema;
 public record BatchDigest(long all, long firstRow, long lastRow) {
     /** For a batch that has passed {@link BatchCodec#validate}. */
     public static BatchDigest of(Schema schema, byte[] batch) {
-        return new BatchHasher(batch, true).hash(schema);
+        return new BatchHasher(batch, BatchHasher.Texts.BY_TWO_HASHES).hash(schema);
+    }
+
+    /**
+     * What a stream's batch has from level 5, which is several times quicker to work out for text. Only {@link #all} differs from
+     * {@link #of}, and only if the batch has text or bytes between its first and last rows.
+     */
+    public static BatchDigest ofJoinedTexts(Schema schema, byte[] batch) {
+        return new BatchHasher(batch, BatchHasher.Texts.JOINED).hash(schema);
     }
 
     /** Without the second hash, as a cluster stored them before level 4. */
     public static BatchDigest beforeLevel4(Schema schema, byte[] batch) {
-        return new BatchHasher(batch, false).hash(schema);
+        return new BatchHasher(batch, BatchHasher.Texts.BY_CHECKSUM).hash(schema);
     }
 
     /** Whether two of these hashes, with no drop between their schemas, prove that their rows differ. */

@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import java.util.zip.CRC32C;
 import static io.tidewater.api.rows.BatchInput.NO_NULLS;
 
 import io.tidewater.api.schema.Field;
@@ -8,7 +9,6 @@ import io.tidewater.api.schema.Type;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +37,23 @@ final class BatchHasher {
             return (slot >= lastStart && slot >= firstEnd ? ~paths[slot] : paths[slot]) * STRIDE;
         }
 
+        boolean isInner(int slot) {
+            return slot >= firstEnd && slot < lastStart;
+        }
+
         long placeInLastRow(int slot) {
             return (paths == null ? slot - lastStart : paths[slot]) * STRIDE;
         }
+    }
+
+    /** How strings and binaries are hashed, which is all that has changed from level to level. */
+    enum Texts {
+        /** Each by its CRC-32C. */
+        BY_CHECKSUM,
+        /** Each also by a second hash. */
+        BY_TWO_HASHES,
+        /** The same in the first and last rows and in maps. Of a column's other values, each length, and all their bytes as one. */
+        JOINED
     }
 
     private static final class Sums {
@@ -60,13 +74,13 @@ final class BatchHasher {
     }
 
     private final BatchInput in;
-    private final boolean mixesBytes;
+    private final Texts texts;
     private final CRC32C checksum = new CRC32C();
     private final Sums floating = new Sums();
     private final Sums exact = new Sums();
 
-    BatchHasher(byte[] batch, boolean mixesBytes) {
-        this.mixesBytes = mixesBytes;
+    BatchHasher(byte[] batch, Texts texts) {
+        this.texts = texts;
         this.in = new BatchInput(batch, 0, batch.length);
     }
 
@@ -85,8 +99,8 @@ final class BatchHasher {
     /** @param pathsFloat whether a floating-point key is on the way to these slots, so that a widening may change their places */
     private void hash(Field field, Slots slots, boolean parentHasNulls, boolean isKey, boolean pathsFloat) {
         Type type = field.type();
-        Type.Kind kind = type.kind();
         Layout layout = Layout.of(type);
+        boolean isNested = layout == Layout.REPEATED || layout == Layout.STRUCTS;
         int nulls = in.readNulls(!field.required() || parentHasNulls, slots.count());
         boolean hasLengths = layout == Layout.REPEATED || (layout == Layout.BYTES && !Layout.isWide(type));
         int lengthsAt = in.position();
@@ -95,9 +109,18 @@ final class BatchHasher {
             in.sumLengths(countPresent(nulls, slots.count()));
         }
 
-        boolean floats = isFloating(type);
+        boolean floats = isFloating(layout);
         Sums sums = floats || pathsFloat ? floating : exact;
         long seed = mix(field.id());
+        boolean isText = layout == Layout.BYTES && hasLengths;
+        if (slots.paths() == null && isText && texts == Texts.JOINED) {
+            hashJoined(seed, slots, nulls, lengths);
+            return;
+        }
+        if (slots.paths() == null && !isText && !isNested) {
+            hashFixed(layout, seed, slots, nulls, sums);
+            return;
+        }
         int[] keyedPaths = isKey ? slots.paths() : null;
         int items = 0;
         int firstItems = 0;
@@ -107,10 +130,12 @@ final class BatchHasher {
                 continue;
             }
             int length = hasLengths ? lengths.readVarint() : 0;
-            long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
-            sums.add(value, slots, slot);
-            if (mixesBytes && layout == Layout.BYTES && length > 0) {
-                floating.add(seed + mixLastBytes(length), slots, slot);
+            long value;
+            if (isText) {
+                value = addText(seed, length, slots, slot, sums);
+            } else {
+                value = seed + (isNested ? length : valueAt(layout, in.take(widthOf(layout))));
+                sums.add(value, slots, slot);
             }
             items += length;
             firstItems += slot < slots.firstEnd() ? length : 0;
@@ -126,8 +151,8 @@ final class BatchHasher {
             }
         }
 
-        if (type.isNested()) {
-            boolean isMap = kind == Type.Kind.MAP;
+        if (isNested) {
+            boolean isMap = type.kind() == Type.Kind.MAP;
             Slots inner = slots;
             if (layout == Layout.REPEATED) {
                 int[] paths =
@@ -136,7 +161,7 @@ final class BatchHasher {
             }
             boolean keyIsNext = isMap;
             boolean innerPathsFloat =
-                    pathsFloat || (isMap && isFloating(type.children().get(0).type()));
+                    pathsFloat || (isMap && isFloating(Layout.of(type.children().get(0).type())));
             for (Field child : type.children()) {
                 hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS, keyIsNext, innerPathsFloat);
                 keyIsNext = false;
@@ -144,8 +169,93 @@ final class BatchHasher {
         }
     }
 
-    private static boolean isFloating(Type type) {
-        Layout layout = Layout.of(type);
+    /** A column of values of one width that is in no map. Most values are, so its sum stays in a register. */
+    private void hashFixed(Layout layout, long seed, Slots slots, int nulls, Sums sums) {
+        int width = widthOf(layout);
+        int at = in.take((long) width * countPresent(nulls, slots.count()));
+        long inner = 0;
+        for (int slot = 0; slot < slots.count(); slot++) {
+            if (!in.isNull(nulls, slot)) {
+                long value = seed + (layout == Layout.LONGS ? LittleEndian.getLong(in.bytes, at) : valueAt(layout, at));
+                at += width;
+                if (slots.isInner(slot)) {
+                    inner += mix(value + slot * STRIDE);
+                } else {
+                    sums.add(value, slots, slot);
+                }
+            }
+        }
+        sums.all += inner;
+    }
+
+    /** A column of strings or binaries that is in no map. The values between its first and last rows lie side by side. */
+    private void hashJoined(long seed, Slots slots, int nulls, BatchInput lengths) {
+        long innerLengths = 0;
+        int innerStart = in.position();
+        int innerBytes = 0;
+        for (int slot = 0; slot < slots.count(); slot++) {
+            if (!in.isNull(nulls, slot)) {
+                int length = lengths.readVarint();
+                if (slots.isInner(slot)) {
+                    innerLengths += mix(seed + length + slot * STRIDE);
+                    innerStart = in.take(length) - innerBytes;
+                    innerBytes += length;
+                } else {
+                    addText(seed, length, slots, slot, exact);
+                }
+            }
+        }
+        exact.all += innerLengths;
+        if (innerBytes > 0) {
+            long joined = mix(seed + mixInLanes(innerStart, innerStart + innerBytes));
+            exact.all += joined;
+            floating.all += Long.rotateLeft(joined, Integer.SIZE);
+        }
+    }
+
+    /** Adds the next string or binary, and gives what stands for it. */
+    private long addText(long seed, int length, Slots slots, int slot, Sums sums) {
+        int at = in.take(length);
+        checksum.reset();
+        checksum.update(in.bytes, at, length);
+        long value = seed + (checksum.getValue() << Integer.SIZE | length);
+        sums.add(value, slots, slot);
+        if (texts != Texts.BY_CHECKSUM && length > 0) {
+            floating.add(seed + mixBytes(length, at, at + length), slots, slot);
+        }
+        return value;
+    }
+
+    /** Each mix waits for the one before it, so four chains side by side take little longer than one. */
+    private long mixInLanes(int start, int end) {
+        long first = STRIDE;
+        long second = 2 * STRIDE;
+        long third = 3 * STRIDE;
+        long fourth = 4 * STRIDE;
+        int at = start;
+        for (; at <= end - 4 * Long.BYTES; at += 4 * Long.BYTES) {
+            first = mix(first + LittleEndian.getLong(in.bytes, at));
+            second = mix(second + LittleEndian.getLong(in.bytes, at + Long.BYTES));
+            third = mix(third + LittleEndian.getLong(in.bytes, at + 2 * Long.BYTES));
+            fourth = mix(fourth + LittleEndian.getLong(in.bytes, at + 3 * Long.BYTES));
+        }
+        return mixBytes(mix(mix(mix(mix(first) + second) + third) + fourth), at, end);
+    }
+
+    private long mixBytes(long begin, int start, int end) {
+        long hash = begin;
+        int at = start;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+            hash = mix(hash + LittleEndian.getLong(in.bytes, at));
+        }
+        long rest = 0;
+        for (; at < end; at++) {
+            rest = rest << Byte.SIZE | Byte.toUnsignedLong(in.bytes[at]);
+        }
+        return mix(hash + rest);
+    }
+
+    private static boolean isFloating(Layout layout) {
         return layout == Layout.FLOATS || layout == Layout.DOUBLES;
     }
 
@@ -165,50 +275,31 @@ final class BatchHasher {
     }
 
     private int countPresent(int nulls, int slots) {
-        int present = slots;
-        for (int slot = 0; nulls != NO_NULLS && slot < slots; slot++) {
-            present -= in.isNull(nulls, slot) ? 1 : 0;
-        }
-        return present;
+        return nulls == NO_NULLS ? slots : slots - in.countNulls(nulls, slots);
     }
 
-    /** Every NaN counts as the same. */
-    private long next(Layout layout, int length) {
+    /** For a type without lengths or children. */
+    private static int widthOf(Layout layout) {
+        return layout == Layout.BYTES ? Layout.WIDE_BYTES : layout.slotBytes();
+    }
+
+    /** For such a type too. Every NaN counts as the same. */
+    private long valueAt(Layout layout, int at) {
         return switch (layout) {
-            case BOOLEANS -> in.bytes[in.take(1)];
-            case INTS -> LittleEndian.getInt(in.bytes, in.take(4));
-            case LONGS -> LittleEndian.getLong(in.bytes, in.take(8));
-            case FLOATS -> Float.floatToIntBits(Float.intBitsToFloat(LittleEndian.getInt(in.bytes, in.take(4))));
-            case DOUBLES ->
-                Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(in.bytes, in.take(8))));
-            case BYTES, REPEATED, STRUCTS -> length;
+            case BOOLEANS -> in.bytes[at];
+            case INTS -> LittleEndian.getInt(in.bytes, at);
+            case LONGS -> LittleEndian.getLong(in.bytes, at);
+            case FLOATS -> Float.floatToIntBits(Float.intBitsToFloat(LittleEndian.getInt(in.bytes, at)));
+            case DOUBLES -> Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(in.bytes, at)));
+            case BYTES -> wideValueAt(at);
+            case REPEATED, STRUCTS -> throw new IllegalArgumentException(layout + " have no value of their own");
         };
     }
 
-    private long nextBytes(Type.Kind kind, int length) {
-        if (kind == Type.Kind.STRING || kind == Type.Kind.BINARY) {
-            checksum.reset();
-            checksum.update(in.bytes, in.take(length), length);
-            return checksum.getValue() << Integer.SIZE | length;
-        }
-        // A decimal that fits in a long gives that long, as it did before it was widened.
-        int at = in.take(Layout.WIDE_BYTES);
+    /** A decimal that fits in a long gives that long, as it did before it was widened. */
+    private long wideValueAt(int at) {
         long low = (long) BIG_LONG.get(in.bytes, at + Long.BYTES);
         return low + mix((long) BIG_LONG.get(in.bytes, at) - (low >> (Long.SIZE - 1)));
-    }
-
-    private long mixLastBytes(int length) {
-        int end = in.position();
-        int at = end - length;
-        long hash = length;
-        for (; at + Long.BYTES <= end; at += Long.BYTES) {
-            hash = mix(hash + LittleEndian.getLong(in.bytes, at));
-        }
-        long rest = 0;
-        for (; at < end; at++) {
-            rest = rest << Byte.SIZE | Byte.toUnsignedLong(in.bytes[at]);
-        }
-        return mix(hash + rest);
     }
 
     /** SplitMix64's finalizer, which takes 0 to 0. */

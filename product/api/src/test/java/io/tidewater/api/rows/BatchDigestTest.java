@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.schema.Schema;
@@ -40,6 +41,24 @@ class BatchDigestTest {
                 .isEqualTo(new BatchDigest(9099885132800398587L, -5363840226333747973L, 9203586707365036032L));
         assertThat(digest(rows(FULL, BARE)))
                 .isEqualTo(new BatchDigest(9099885131955119244L, -5363840227179027316L, 9203586707365036032L));
+        byte[] longer = BatchCodec.encode(rows(FULL, FULL, withUrl("x".repeat(77)), BARE, FULL));
+        assertThat(BatchDigest.of(SCHEMA, longer).all()).isEqualTo(-7106752838781336649L);
+        assertThat(BatchDigest.ofJoinedTexts(SCHEMA, longer).all()).isEqualTo(-3923126803515917110L);
+    }
+
+    @Test
+    void everyByteAndEveryBoundaryOfTheJoinedTextsShowsInBothHalves() {
+        var hashes = new ArrayList<Long>();
+        for (int at = 0; at < 100; at++) {
+            String text = "a".repeat(at) + "b" + "a".repeat(99 - at);
+            hashes.add(digest(rows(BARE, withUrl(text), withUrl("c"), BARE)).all());
+        }
+        assertThat(hashes).map(Long::intValue).doesNotHaveDuplicates();
+
+        for (String[] cut : new String[][] {{"ab", "c"}, {"a", "bc"}, {"abc", ""}, {"abc", null}, {null, "abc"}}) {
+            hashes.add(digest(rows(BARE, withUrl(cut[0]), withUrl(cut[1]), BARE)).all());
+        }
+        assertThat(hashes).map(hash -> hash >>> Integer.SIZE).doesNotHaveDuplicates();
     }
 
     @Test
@@ -95,12 +114,13 @@ class BatchDigestTest {
                 .widen("ratio", Type.parse("double"))
                 .widen("price", Type.parse("decimal(30,2)"))
                 .addColumn("points.element.y", Type.parse("int"))
-                .addColumn("more", Type.parse("struct<a int not null>"));
-        RowBatch rows = rows(FULL, BARE);
+                
+                .addColumn("note", Type.parse("string")).addColumn("more", Type.parse("struct<a int not null>"));
+        RowBatch rows = rows(FULL, FULL, BARE);
         long widened = digest(rows.project(later)).all();
 
         assertThat(BatchDigest.differ(digest(rows).all(), widened, false)).isFalse();
-        assertThat(BatchDigest.differ(digest(rows(BARE, FULL)).all(), widened, false))
+        assertThat(BatchDigest.differ(digest(rows(BARE, FULL, FULL)).all(), widened, false))
                 .isTrue();
     }
 
@@ -222,11 +242,22 @@ class BatchDigestTest {
     private static BatchDigest digest(Schema schema, String hex) {
         byte[] batch = HexFormat.of().parseHex(hex.replace(" ", ""));
         BatchCodec.validate(schema, batch);
-        return BatchDigest.of(schema, batch);
+        return BatchDigest.ofJoinedTexts(schema, batch);
     }
 
     private static BatchDigest digest(RowBatch rows) {
-        return BatchDigest.of(rows.schema(), BatchCodec.encode(rows));
+        byte[] batch = BatchCodec.encode(rows);
+        BatchDigest older = BatchDigest.of(rows.schema(), batch);
+        BatchDigest joined = BatchDigest.ofJoinedTexts(rows.schema(), batch);
+        long all = rows.rowCount() <= 2 ? older.all() : joined.all();
+        assertThat(joined).isEqualTo(new BatchDigest(all, older.firstRow(), older.lastRow()));
+        return joined;
+    }
+
+    private static Object[] withUrl(String url) {
+        Object[] row = FULL.clone();
+        row[5] = url;
+        return row;
     }
 
     private static RowBatch rows(Object[]... rows) {

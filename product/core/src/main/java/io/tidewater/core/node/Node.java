@@ -90,7 +90,7 @@ public final class Node {
         this.settings = settings;
         this.env = env;
         this.inbox = new Inbox(env.loop());
-        this.checker = new RowChecker(env.decoder());
+        this.checker = new RowChecker(env.decoder(), env.level());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.starvation =

@@ -1,5 +1,6 @@
 package io.tidewater.core.rows;
 
+import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -39,10 +40,15 @@ public final class RowChecker {
     /** Decoding this much takes about a millisecond. */
     private static final int MOST_BYTES_ON_LOOP = 64 << 10;
 
-    private final RowDecoder decoder;
+    /** A node of the last release would take a repeat of a batch with the newer digest for other rows. */
+    private static final int LEVEL_OF_JOINED_TEXTS = 5;
 
-    public RowChecker(RowDecoder decoder) {
+    private final RowDecoder decoder;
+    private final ClusterLevel level;
+
+    public RowChecker(RowDecoder decoder, ClusterLevel level) {
         this.decoder = decoder;
+        this.level = level;
     }
 
     /**
@@ -120,8 +126,8 @@ public final class RowChecker {
     }
 
     /**
-     * The record with each other digest that its stored rows may have: that of the other side of the rise to level 4, and for a
-     * stream, whose repeats may join batches, that of rows which began before the rise and ended after it.
+     * The record with each other digest that its stored rows may have. A digest does not say at which level it was made, and the rises to
+     * levels 4 and 5 each changed it, the second only for streams. A stream's repeat may also join batches from both sides of the first rise.
      */
     public static List<LogRecord.Append> withOtherDigests(
             LogRecord.Append checked, List<Schema> tableSchemas, boolean ofStream) {
@@ -131,10 +137,11 @@ public final class RowChecker {
         Schema schema = tableSchemas.get(checked.schemaId());
         SavedDigest before = SavedDigest.of(BatchDigest.beforeLevel4(schema, checked.batch()));
         SavedDigest after = SavedDigest.of(BatchDigest.of(schema, checked.batch()));
+        SavedDigest joined = ofStream ? SavedDigest.of(BatchDigest.ofJoinedTexts(schema, checked.batch())) : after;
         SavedDigest across = ofStream && checked.rows() > 1
                 ? new SavedDigest(after.all(), before.firstRow(), after.lastRow())
                 : after;
-        return Stream.of(before, after, across)
+        return Stream.of(after, joined, before, across)
                 .distinct()
                 .filter(digest -> !digest.equals(checked.digest()))
                 .map(checked::withDigest)
@@ -198,6 +205,12 @@ public final class RowChecker {
         };
     }
 
+    /** Commits and parts keep the older digest, since theirs are summed and compared where no other can be tried. */
+    private SavedDigest digestOf(Call.Append call, Schema schema, byte[] batch) {
+        boolean joins = call.kind() instanceof AppendKind.Batch && level.current() >= LEVEL_OF_JOINED_TEXTS;
+        return SavedDigest.of(joins ? BatchDigest.ofJoinedTexts(schema, batch) : BatchDigest.of(schema, batch));
+    }
+
     private LogRecord.Append check(
             Call.Append call, TabletRef ref, List<Schema> tableSchemas, Rounding rounding, int limitBytes) {
         int schemaId = schemaIdFor(call, tableSchemas);
@@ -242,7 +255,7 @@ public final class RowChecker {
                 call.cursor(),
                 rows,
                 batch,
-                rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)),
+                rows == 0 ? null : digestOf(call, schema, batch),
                 call.kind() instanceof AppendKind.Commit,
                 null);
     }

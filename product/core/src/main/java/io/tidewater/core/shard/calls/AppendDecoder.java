@@ -38,7 +38,7 @@ final class AppendDecoder {
     AppendDecoder(ShardContext context, Lookup lookup, DecodeTurns turns, SchemaFeed schemas, Admission admission) {
         this.context = context;
         this.lookup = lookup;
-        this.checker = new RowChecker(context.env().decoder());
+        this.checker = new RowChecker(context.env().decoder(), context.env().level());
         this.turns = turns;
         this.schemas = schemas;
         this.admission = admission;
