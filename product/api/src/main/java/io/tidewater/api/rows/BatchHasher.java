@@ -1,6 +1,5 @@
 package io.tidewater.api.rows;
 
-import java.util.zip.CRC32C;
 import static io.tidewater.api.rows.BatchInput.NO_NULLS;
 
 import io.tidewater.api.schema.Field;
@@ -9,6 +8,7 @@ import io.tidewater.api.schema.Type;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,8 +160,8 @@ final class BatchHasher {
                 inner = new Slots(items, firstItems, items - lastItems, paths);
             }
             boolean keyIsNext = isMap;
-            boolean innerPathsFloat =
-                    pathsFloat || (isMap && isFloating(Layout.of(type.children().get(0).type())));
+            boolean innerPathsFloat = pathsFloat
+                    || (isMap && isFloating(Layout.of(type.children().get(0).type())));
             for (Field child : type.children()) {
                 hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS, keyIsNext, innerPathsFloat);
                 keyIsNext = false;

@@ -1,11 +1,11 @@
 package io.tidewater.api.rows;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -56,7 +56,8 @@ class BatchDigestTest {
         assertThat(hashes).map(Long::intValue).doesNotHaveDuplicates();
 
         for (String[] cut : new String[][] {{"ab", "c"}, {"a", "bc"}, {"abc", ""}, {"abc", null}, {null, "abc"}}) {
-            hashes.add(digest(rows(BARE, withUrl(cut[0]), withUrl(cut[1]), BARE)).all());
+            hashes.add(
+                    digest(rows(BARE, withUrl(cut[0]), withUrl(cut[1]), BARE)).all());
         }
         assertThat(hashes).map(hash -> hash >>> Integer.SIZE).doesNotHaveDuplicates();
     }
@@ -114,8 +115,8 @@ class BatchDigestTest {
                 .widen("ratio", Type.parse("double"))
                 .widen("price", Type.parse("decimal(30,2)"))
                 .addColumn("points.element.y", Type.parse("int"))
-                
-                .addColumn("note", Type.parse("string")).addColumn("more", Type.parse("struct<a int not null>"));
+                .addColumn("note", Type.parse("string"))
+                .addColumn("more", Type.parse("struct<a int not null>"));
         RowBatch rows = rows(FULL, FULL, BARE);
         long widened = digest(rows.project(later)).all();
 

@@ -1,6 +1,5 @@
 package io.tidewater.core.rows;
 
-import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -18,6 +17,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.port.RowDecoder;
+import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.KnownTablet;
 import java.util.ArrayList;
 import java.util.List;

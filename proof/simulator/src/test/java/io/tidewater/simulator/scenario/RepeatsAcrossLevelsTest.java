@@ -43,7 +43,8 @@ class RepeatsAcrossLevelsTest {
         }
         Client.Writer writer = story.await(story.client.open(NOTES, "job"));
         story.await(writer.append(ROWS));
-        assertThat(storedHash()).isEqualTo(BatchDigest.of(Rows.HEAVY_SCHEMA, batch(0, 0)).all());
+        assertThat(storedHash())
+                .isEqualTo(BatchDigest.of(Rows.HEAVY_SCHEMA, batch(0, 0)).all());
         story.until(() -> level() == 5);
         story.pass(20);
 
@@ -52,7 +53,8 @@ class RepeatsAcrossLevelsTest {
 
         story.await(writer.append(ROWS));
         assertThat(storedHash())
-                .isEqualTo(BatchDigest.ofJoinedTexts(Rows.HEAVY_SCHEMA, batch(SECOND_IDS, 0)).all());
+                .isEqualTo(BatchDigest.ofJoinedTexts(Rows.HEAVY_SCHEMA, batch(SECOND_IDS, 0))
+                        .all());
         assertThat(send(ROWS, batch(SECOND_IDS, 0))).isEqualTo(new Reply.Appended(2 * ROWS));
         assertThat(send(ROWS, batch(SECOND_IDS, 1))).hasFieldOrPropertyWithValue("code", ErrorCode.OFFSET_OVERLAP);
     }
@@ -82,6 +84,7 @@ class RepeatsAcrossLevelsTest {
     }
 
     private int level() {
-        return ClusterFile.read(story.cluster.store().objects().get(Keys.CLUSTER)).level();
+        return ClusterFile.read(story.cluster.store().objects().get(Keys.CLUSTER))
+                .level();
     }
 }
