@@ -99,15 +99,22 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Queues the bytes until the next {@link #flush}. */
-    protected final void put(byte[] bytes) {
-        for (int at = 0; at < bytes.length && !ended; ) {
+    /** Queues what remains of the bytes until the next {@link #flush}, and leaves their position as it is. */
+    protected final void gather(ByteBuffer bytes) {
+        int start = bytes.position();
+        int end = bytes.limit();
+        for (int at = start; at < end && !ended; ) {
             if (gathered == null) {
                 // Growing a buffer copies it.
-                gathered = newMessage(Math.min(MESSAGE_BYTES, Math.max(2 * lastMessageBytes, bytes.length - at)));
+                gathered = newMessage(Math.min(MESSAGE_BYTES, Math.max(2 * lastMessageBytes, end - at)));
             }
-            int count = Math.min(bytes.length - at, MESSAGE_BYTES - gathered.readableBytes());
-            gathered.writeBytes(bytes, at, count);
+            int count = Math.min(end - at, MESSAGE_BYTES - gathered.readableBytes());
+            if (bytes.hasArray()) {
+                gathered.writeBytes(bytes.array(), bytes.arrayOffset() + at, count);
+            } else {
+                gathered.writeBytes(bytes.limit(at + count).position(at));
+                bytes.limit(end).position(start);
+            }
             at += count;
             if (gathered.readableBytes() == MESSAGE_BYTES) {
                 endMessage();

@@ -1,18 +1,17 @@
 package io.tidewater.client.http;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.Pipe;
-import java.util.function.Consumer;
 
 /** Frames in the binary messages of a WebSocket, at either end of it. */
-public abstract class FramePipe extends BinarySocket implements Pipe {
+public abstract class FramePipe extends BinarySocket implements Pipe, FrameCodec.Out {
     public static final String PATH = "/v1/connect";
 
     private final FrameCodec codec;
-    private final Consumer<byte[]> pieces = this::put;
 
     protected FramePipe(FrameCodec codec, boolean atNode) {
         super(atNode);
@@ -21,12 +20,22 @@ public abstract class FramePipe extends BinarySocket implements Pipe {
 
     @Override
     public void write(Frame frame) {
-        codec.encode(frame, pieces);
+        codec.encode(frame, this);
+    }
+
+    @Override
+    public final void put(byte[] bytes) {
+        gather(ByteBuffer.wrap(bytes));
+    }
+
+    @Override
+    public final void putRows(ByteBuffer rows) {
+        gather(rows);
     }
 
     /** Sends a reply that is encoded already. The future ends when it has left. */
     protected final ChannelFuture sendAnswer(int id, byte[] reply) {
-        FrameCodec.encodeAnswer(id, reply, pieces);
+        FrameCodec.encodeAnswer(id, reply, this);
         flush();
         return context().writeAndFlush(Unpooled.EMPTY_BUFFER);
     }

@@ -1,5 +1,8 @@
 package io.tidewater.client.link;
 
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
@@ -63,16 +66,27 @@ final class Credits {
     }
 
     /** A stream that has a number. */
-    static final class Stream {
+    static final class Stream implements Lanes.Hint {
         final int number;
         final Line line;
-        long usedNanos;
+        private final @Nullable String bearer;
 
-        Stream(int number, Line line) {
+        /** The {@link #identity} of the connection on which it has that number, until it loses it. */
+        private @Nullable Object boundOn;
+
+        /** When it was last searched for. A hint may have been used for a while since. */
+        private long usedNanos;
+
+        private Stream(int number, Line line, @Nullable String bearer, Object boundOn) {
             this.number = number;
             this.line = line;
+            this.bearer = bearer;
+            this.boundOn = boundOn;
         }
     }
+
+    /** A hint is trusted for this long. Then the stream is searched for again, which marks it as used. */
+    private static final long HINT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     /** A stream that has sent nothing for this long gives up its number before a connection takes more. */
     private static final long STALE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -83,12 +97,20 @@ final class Credits {
     /** The one that was used longest ago comes first. */
     private final Map<Key, Stream> streams = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** Stands for the connection in hints, which may outlive it. */
+    private final Object identity = new Object();
+
+    /** How many appends wait in any stream's line. */
+    private int inLines;
+
     private int allowance;
     private long unaskedBytes;
 
     interface Writer {
         /** Sends a frame for a call, or fails the call and returns false. */
         boolean write(Outgoing outgoing, Frame frame);
+
+        void fail(Outgoing outgoing, TidewaterException why);
     }
 
     Credits(int allowance, int numbers, Writer writer) {
@@ -98,6 +120,37 @@ final class Credits {
     }
 
     void send(Outgoing outgoing, Call.Append append) {
+        Stream stream = isGood(outgoing.stream, append, outgoing.madeNanos) ? outgoing.stream : find(outgoing, append);
+        outgoing.stream = stream;
+        if (stream == null) {
+            return;
+        }
+        int bytes = outgoing.rowBytes;
+        if (outgoing.onRoom != null) {
+            // It takes its place in the stream's order when its rows come.
+            writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, outgoing.awaitedBytes));
+        } else if (outgoing.granted) {
+            joinLine(outgoing, stream.line);
+            sendGranted(stream.line);
+        } else if ((inLines == 0 || stream.line.asked.isEmpty()) && unaskedBytes + bytes <= allowance) {
+            outgoing.unaskedBytes = bytes;
+            unaskedBytes += bytes;
+            write(outgoing);
+        } else {
+            joinLine(outgoing, stream.line);
+            writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, bytes));
+        }
+    }
+
+    private boolean isGood(@Nullable Stream hint, Call.Append append, long nowNanos) {
+        return hint != null
+                && identity.equals(hint.boundOn)
+                && nowNanos - hint.usedNanos < HINT_NANOS
+                && Objects.equals(hint.bearer, append.bearer());
+    }
+
+    /** Gives nothing if the call has been dealt with in another way. */
+    private @Nullable Stream find(Outgoing outgoing, Call.Append append) {
         var key = new Key(
                 append.table(),
                 append.tableId(),
@@ -111,30 +164,24 @@ final class Credits {
                 append.bearer());
         Stream stream = streams.get(key);
         if (stream == null) {
-            stream = bind(outgoing, key);
+            stream = bind(outgoing, append, key);
         }
-        int bytes = append.rows().length;
-        if (stream == null) {
-            return;
+        if (stream != null) {
+            stream.usedNanos = outgoing.madeNanos;
         }
-        stream.usedNanos = outgoing.madeNanos;
-        outgoing.line = stream.line;
-        if (outgoing.onRoom != null) {
-            // It takes its place in the stream's order when its rows come.
-            writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, outgoing.awaitedBytes));
-        } else if (outgoing.granted) {
-            outgoing.queue = stream;
-            stream.line.asked.add(outgoing);
-            sendGranted(stream);
-        } else if (stream.line.asked.isEmpty() && unaskedBytes + bytes <= allowance) {
-            outgoing.unaskedBytes = bytes;
-            unaskedBytes += bytes;
-            write(outgoing, stream);
-        } else {
-            outgoing.queue = stream;
-            stream.line.asked.add(outgoing);
-            writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, bytes));
-        }
+        return stream;
+    }
+
+    private void joinLine(Outgoing outgoing, Line line) {
+        outgoing.inLine = true;
+        line.asked.add(outgoing);
+        inLines++;
+    }
+
+    private void leaveLine(Outgoing outgoing, Line line) {
+        outgoing.inLine = false;
+        line.asked.remove(outgoing);
+        inLines--;
     }
 
     void allow(int bytes) {
@@ -143,62 +190,65 @@ final class Credits {
 
     void granted(Outgoing outgoing, long nowNanos) {
         outgoing.granted = true;
-        if (outgoing.line != null) {
-            outgoing.line.grantedNanos = nowNanos;
+        Stream stream = outgoing.stream;
+        if (stream != null) {
+            stream.line.grantedNanos = nowNanos;
         }
         if (outgoing.onRoom != null) {
             outgoing.onRoom.run();
         }
-        sendGranted(outgoing.queue);
+        if (stream != null && outgoing.inLine) {
+            sendGranted(stream.line);
+        }
     }
 
     /** The call has been answered or cancelled. */
     void ended(Outgoing outgoing) {
         unaskedBytes -= outgoing.unaskedBytes;
-        if (outgoing.queue != null) {
-            outgoing.queue.line.asked.remove(outgoing);
-            sendGranted(outgoing.queue);
+        if (outgoing.inLine) {
+            Line line = Objects.requireNonNull(outgoing.stream).line;
+            leaveLine(outgoing, line);
+            sendGranted(line);
         }
     }
 
-    private void sendGranted(@Nullable Stream stream) {
-        while (stream != null && !stream.line.asked.isEmpty() && stream.line.asked.element().granted) {
-            Outgoing next = stream.line.asked.remove();
-            Stream own = next.queue;
-            next.queue = null;
-            if (own != null && !next.reply.isDone()) {
-                write(next, own);
+    private void sendGranted(Line line) {
+        while (!line.asked.isEmpty() && line.asked.element().granted) {
+            Outgoing next = line.asked.element();
+            leaveLine(next, line);
+            if (!next.waiter.isOver()) {
+                write(next);
             }
         }
     }
 
-    private void write(Outgoing outgoing, Stream stream) {
+    private void write(Outgoing outgoing) {
         var append = (Call.Append) outgoing.call;
         writer.write(
                 outgoing,
                 new Frame.Append(
                         outgoing.id,
-                        stream.number,
+                        Objects.requireNonNull(outgoing.stream).number,
                         append.offset(),
                         append.sequence(),
                         append.cursor(),
-                        append.rows()));
+                        outgoing.takeRows()));
     }
 
-    /** Gives nothing if the call has been dealt with in another way. */
-    private @Nullable Stream bind(Outgoing outgoing, Key key) {
+    private @Nullable Stream bind(Outgoing outgoing, Call.Append append, Key key) {
         Iterator<Stream> oldest = streams.values().iterator();
-        Stream stream =
-                takesNewNumber(outgoing.madeNanos) ? new Stream(streams.size(), new Line(outgoing.madeNanos)) : null;
-        boolean reused = stream == null;
-        while (stream == null && oldest.hasNext()) {
-            Stream candidate = oldest.next();
-            stream = candidate.line.asked.isEmpty() ? candidate : null;
+        Stream replaced = null;
+        if (!takesNewNumber(outgoing.madeNanos)) {
+            while (replaced == null && oldest.hasNext()) {
+                Stream candidate = oldest.next();
+                replaced = candidate.line.asked.isEmpty() ? candidate : null;
+            }
+            if (replaced == null) {
+                sendAsCall(outgoing, append);
+                return null;
+            }
         }
-        if (stream == null) {
-            writer.write(outgoing, new Frame.Request(outgoing.id, outgoing.call));
-            return null;
-        }
+        int number = replaced == null ? streams.size() : replaced.number;
         var shared = new Call.Append(
                 key.table,
                 key.tableId,
@@ -214,15 +264,29 @@ final class Credits {
                 key.purpose,
                 key.schemaHash,
                 key.bearer);
-        if (!writer.write(outgoing, new Frame.Bind(stream.number, shared))) {
+        if (!writer.write(outgoing, new Frame.Bind(number, shared))) {
             return null;
         }
-        if (reused) {
+        if (replaced != null) {
+            replaced.boundOn = null;
             oldest.remove();
         }
-        var bound = new Stream(stream.number, lineOf(key, outgoing.madeNanos));
+        var bound = new Stream(number, lineOf(key, outgoing.madeNanos), key.bearer, identity);
         streams.put(key, bound);
         return bound;
+    }
+
+    /** Every number is in use. An ask needs one, so its sender is told to try again. */
+    private void sendAsCall(Outgoing outgoing, Call.Append append) {
+        if (outgoing.onRoom != null) {
+            writer.fail(outgoing, new TidewaterException(ErrorCode.BUSY, "too many streams are waiting for room"));
+            return;
+        }
+        byte[] rows = Frame.Append.keep(outgoing.takeRows());
+        writer.write(
+                outgoing,
+                new Frame.Request(
+                        outgoing.id, append.withBatch(append.offset(), append.sequence(), append.cursor(), rows)));
     }
 
     private boolean takesNewNumber(long now) {

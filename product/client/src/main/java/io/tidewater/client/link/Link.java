@@ -1,5 +1,9 @@
 package io.tidewater.client.link;
 
+import java.util.Comparator;
+import java.nio.ByteBuffer;
+import io.tidewater.protocol.frame.IdTable;
+import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
@@ -20,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of one connection. It watches the connection, and leaves deadlines to the node. On the loop. */
-final class Link implements Dialer.Receiver {
+final class Link implements Dialer.Receiver, Credits.Writer {
     /** Three missed keep-alives, and less than the other nodes need to replace a frozen owner. */
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -39,7 +43,7 @@ final class Link implements Dialer.Receiver {
     private final String address;
     private final List<String> names = new ArrayList<>(2);
     private final Pipe pipe;
-    private final Map<Integer, Outgoing> unanswered = new LinkedHashMap<>();
+    private final IdTable<Outgoing> unanswered = new IdTable<>();
 
     /** What was asked, and what the node told unasked, between its hello and its admission. */
     private final Map<Integer, CompletableFuture<Reply>> questions = new LinkedHashMap<>();
@@ -50,6 +54,10 @@ final class Link implements Dialer.Receiver {
     private @Nullable Credits credits;
 
     private int lastId;
+
+    /** No unanswered call is older than the one that has, or had, this id. */
+    private int oldestId = 1;
+
     private long heardNanos;
 
     /** When the ping under way was sent, or the last was answered. Until admission, dialling counts as a ping. */
@@ -76,36 +84,58 @@ final class Link implements Dialer.Receiver {
         names.add(address);
     }
 
-    void send(Call<?> call, CompletableFuture<Reply> reply) {
-        transmit(register(call, reply));
+    Outgoing send(Call<?> call, Lanes.Waiter waiter) {
+        if (call instanceof Call.Append append) {
+            return send(append, ByteBuffer.wrap(append.rows()), null, waiter);
+        }
+        Outgoing outgoing = register(call, waiter);
+        transmit(outgoing);
+        return outgoing;
     }
 
-    /** See {@link io.tidewater.protocol.routing.Lanes#ask}. */
-    Consumer<Call.Append> askForRoom(Call.Append stream, int bytes, Runnable granted, CompletableFuture<Reply> reply) {
-        Outgoing outgoing = register(stream, reply);
+    /** See {@link Lanes#send}. */
+    Outgoing send(Call.Append head, ByteBuffer rows, Lanes.@Nullable Hint hint, Lanes.Waiter waiter) {
+        Outgoing outgoing = register(head, waiter);
+        outgoing.stream = (Credits.Stream) hint;
+        outgoing.deliver(head, rows);
+        return outgoing;
+    }
+
+    /** See {@link Lanes#ask}. */
+    Outgoing askForRoom(Call.Append stream, int bytes, Runnable granted, Lanes.Waiter waiter) {
+        Outgoing outgoing = register(stream, waiter);
         outgoing.onRoom = granted;
         outgoing.awaitedBytes = bytes;
         transmit(outgoing);
-        return append -> {
-            outgoing.call = append;
-            outgoing.onRoom = null;
-            transmit(outgoing);
-        };
+        return outgoing;
     }
 
-    private Outgoing register(Call<?> call, CompletableFuture<Reply> reply) {
+    private Outgoing register(Call<?> call, Lanes.Waiter waiter) {
         usedNanos = links.loop.nanoTime();
         if (!isOwed()) {
             heardNanos = usedNanos;
         }
-        var outgoing = new Outgoing(nextId(), call, reply, usedNanos);
-        unanswered.put(outgoing.id, outgoing);
-        reply.whenComplete((value, thrown) -> {
-            if (thrown != null) {
-                links.loop.execute(() -> cancel(outgoing));
-            }
-        });
+        var outgoing = new Outgoing(this, nextId(), call, waiter, usedNanos);
+        if (unanswered.isEmpty()) {
+            oldestId = outgoing.id;
+        }
+        unanswered.add(outgoing);
         return outgoing;
+    }
+
+    private List<Outgoing> oldestFirst() {
+        List<Outgoing> calls = unanswered.values();
+        calls.sort(Comparator.comparingInt(outgoing -> outgoing.id - lastId));
+        return calls;
+    }
+
+    /** There must be one. */
+    private Outgoing oldest() {
+        Outgoing oldest = unanswered.get(oldestId);
+        while (oldest == null) {
+            oldest = unanswered.get(++oldestId);
+        }
+        return oldest;
     }
 
     boolean isInUse() {
@@ -128,7 +158,7 @@ final class Link implements Dialer.Receiver {
     private int nextId() {
         do {
             lastId++;
-        } while (lastId == 0 || unanswered.containsKey(lastId));
+        } while (lastId == 0 || unanswered.get(lastId) != null);
         return lastId;
     }
 
@@ -154,13 +184,14 @@ final class Link implements Dialer.Receiver {
         if (credits == null) {
             receiveEarly(frame);
         } else if (frame instanceof Frame.Answer answer) {
-            Outgoing outgoing = unanswered.remove(answer.id());
+            Outgoing outgoing = unanswered.get(answer.id());
             if (outgoing != null) {
+                unanswered.remove(outgoing);
                 if (answer.reply() instanceof Reply.Routes routes) {
                     links.admission().learned(routes);
                 }
                 credits.ended(outgoing);
-                outgoing.reply.complete(ProtocolVersion.fromNode(answer.reply()));
+                outgoing.waiter.answered(ProtocolVersion.fromNode(answer.reply()));
             }
         } else if (frame instanceof Frame.Allowance allowance) {
             credits.allow(allowance.bytes());
@@ -192,11 +223,11 @@ final class Link implements Dialer.Receiver {
     private void ageCalls() {
         long before = agedNanos;
         agedNanos = heardNanos;
-        for (Outgoing outgoing : List.copyOf(unanswered.values())) {
+        for (Outgoing outgoing : oldestFirst()) {
             outgoing.owedSeconds = outgoing.mayWait(before) ? 0 : outgoing.owedSeconds + 1;
             if (outgoing.owedSeconds > LOST_AFTER_SECONDS + Deadlines.waitMillis(outgoing.call) / 1000) {
                 cancel(outgoing);
-                outgoing.reply.complete(Reply.Failure.of(Deadlines.missed()));
+                outgoing.waiter.answered(Reply.Failure.of(Deadlines.missed()));
             }
         }
     }
@@ -240,9 +271,9 @@ final class Link implements Dialer.Receiver {
             pipe.close();
             names.forEach(links::forget);
             report(credits == null ? Health.UNREACHED : Health.BROKEN);
-            List<Outgoing> lost = List.copyOf(unanswered.values());
-            unanswered.clear();
-            lost.forEach(outgoing -> outgoing.reply.completeExceptionally(why));
+            List<Outgoing> lost = oldestFirst();
+            lost.forEach(unanswered::remove);
+            lost.forEach(outgoing -> outgoing.waiter.failed(why));
             questions.values().forEach(reply -> reply.completeExceptionally(why));
         }
     }
@@ -260,7 +291,7 @@ final class Link implements Dialer.Receiver {
         }
         if (pinging) {
             awaitPing(now);
-        } else if (now - unanswered.values().iterator().next().madeNanos >= PING_AFTER_NANOS
+        } else if (now - oldest().madeNanos >= PING_AFTER_NANOS
                 && now - pingNanos >= PING_AFTER_NANOS) {
             ping();
         }
@@ -290,7 +321,7 @@ final class Link implements Dialer.Receiver {
         credits = new Credits(
                 hello.allowance(),
                 links.belongToNode() ? Frame.PEER_STREAM_NUMBERS : Frame.STREAM_NUMBERS,
-                this::write);
+                this);
         heardNanos = links.loop.nanoTime();
         pinging = false;
         silent = false;
@@ -302,22 +333,26 @@ final class Link implements Dialer.Receiver {
         earlyNews.forEach(this::receive);
         earlyNews.clear();
         report(Health.UP);
-        List.copyOf(unanswered.values()).forEach(this::transmit);
+        oldestFirst().forEach(this::transmit);
     }
 
-    private void transmit(Outgoing outgoing) {
-        if (credits == null || outgoing.reply.isDone()) {
+    void transmit(Outgoing outgoing) {
+        if (credits == null || outgoing.waiter.isOver()) {
             return;
         }
-        if (outgoing.call instanceof Call.Append append) {
-            credits.send(outgoing, append);
-        } else {
-            write(outgoing, new Frame.Request(outgoing.id, outgoing.call));
+        try {
+            if (outgoing.call instanceof Call.Append append) {
+                credits.send(outgoing, append);
+            } else {
+                write(outgoing, new Frame.Request(outgoing.id, outgoing.call));
+            }
+        } catch (RuntimeException thrown) {
+            fail(outgoing, TidewaterException.from(thrown));
         }
     }
 
-    private void cancel(Outgoing outgoing) {
-        if (unanswered.remove(outgoing.id, outgoing) && credits != null) {
+    void cancel(Outgoing outgoing) {
+        if (unanswered.remove(outgoing) && credits != null) {
             write(new Frame.Cancel(outgoing.id));
             credits.ended(outgoing);
             // A caller that gives up sooner than this class would must not keep a dead connection in use for ever.
@@ -330,8 +365,8 @@ final class Link implements Dialer.Receiver {
     private void ping() {
         pinging = true;
         pingIsTelling = unanswered.values().stream()
-                        .filter(outgoing -> outgoing.queue == null)
-                        .mapToLong(Outgoing::rowBytes)
+                        .filter(outgoing -> !outgoing.inLine)
+                        .mapToLong(outgoing -> outgoing.rowBytes)
                         .sum()
                 <= FEW_BYTES;
         pingNanos = links.loop.nanoTime();
@@ -339,14 +374,21 @@ final class Link implements Dialer.Receiver {
         links.tickSoon();
     }
 
-    private boolean write(Outgoing outgoing, Frame frame) {
+    @Override
+    public boolean write(Outgoing outgoing, Frame frame) {
         try {
             write(frame);
             return true;
         } catch (TidewaterException unencodable) {
-            outgoing.reply.completeExceptionally(unencodable);
+            fail(outgoing, unencodable);
             return false;
         }
+    }
+
+    @Override
+    public void fail(Outgoing outgoing, TidewaterException why) {
+        outgoing.waiter.failed(why);
+        links.loop.execute(outgoing::cancel);
     }
 
     /** The frames of one turn of the loop leave together. At a crowded relay, those are all that one poll has brought. */

@@ -1,5 +1,6 @@
 package io.tidewater.client.link;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -59,15 +60,15 @@ public final class Links implements Lanes, AutoCloseable {
     }
 
     @Override
-    public void send(String address, Call.Append append, CompletableFuture<Reply> reply) {
-        begin(address, append, reply);
+    public @Nullable Sent send(String address, Call.Append head, ByteBuffer rows, @Nullable Hint hint, Waiter waiter) {
+        Link link = linkFor(address, waiter);
+        return link == null ? null : link.send(head, rows, hint, waiter);
     }
 
     @Override
-    public Consumer<Call.Append> ask(
-            String address, Call.Append stream, int bytes, Runnable granted, CompletableFuture<Reply> reply) {
-        Link link = linkFor(address, reply);
-        return link == null ? append -> {} : link.askForRoom(stream, bytes, granted, reply);
+    public @Nullable Sent ask(String address, Call.Append stream, int bytes, Runnable granted, Waiter waiter) {
+        Link link = linkFor(address, waiter);
+        return link == null ? null : link.askForRoom(stream, bytes, granted, waiter);
     }
 
     @Override
@@ -100,26 +101,46 @@ public final class Links implements Lanes, AutoCloseable {
     }
 
     private void begin(String address, Call<?> call, CompletableFuture<Reply> reply) {
-        Link link = linkFor(address, reply);
-        try {
-            if (link != null) {
-                link.send(call, reply);
-            }
-        } catch (RuntimeException thrown) {
-            reply.completeExceptionally(TidewaterException.from(thrown));
+        var waiter = new FutureWaiter(reply);
+        Link link = linkFor(address, waiter);
+        if (link != null) {
+            Sent sent = link.send(call, waiter);
+            reply.whenComplete((value, thrown) -> {
+                if (thrown != null) {
+                    loop.execute(sent::cancel);
+                }
+            });
+        }
+    }
+
+    record FutureWaiter(CompletableFuture<Reply> future) implements Waiter {
+        @Override
+        public void answered(Reply reply) {
+            future.complete(reply);
+        }
+
+        @Override
+        public void failed(TidewaterException why) {
+            future.completeExceptionally(why);
+        }
+
+        @Override
+        public boolean isOver() {
+            return future.isDone();
         }
     }
 
     /** Gives nothing if the call has ended, or has been failed here. */
-    private @Nullable Link linkFor(String address, CompletableFuture<Reply> reply) {
+    private @Nullable Link linkFor(String address, Waiter waiter) {
         if (closed) {
-            reply.completeExceptionally(isClosed());
-        } else if (!reply.isDone()) {
+            waiter.failed(isClosed());
+        } else if (!waiter.isOver()) {
             try {
                 tickSoon();
-                return byAddress.computeIfAbsent(address, any -> new Link(this, address, dialer));
+                Link link = byAddress.get(address);
+                return link != null ? link : byAddress.computeIfAbsent(address, any -> new Link(this, address, dialer));
             } catch (RuntimeException thrown) {
-                reply.completeExceptionally(TidewaterException.from(thrown));
+                waiter.failed(TidewaterException.from(thrown));
             }
         }
         return null;

@@ -60,8 +60,8 @@ class BinarySocketTest {
         var end = new End(atNode);
         for (int length : LENGTHS) {
             byte[] bytes = bytes(length);
-            end.put(Arrays.copyOfRange(bytes, 0, length / 3));
-            end.put(Arrays.copyOfRange(bytes, length / 3, length));
+            end.gather(ByteBuffer.wrap(Arrays.copyOfRange(bytes, 0, length / 3)));
+            end.gather(ByteBuffer.wrap(Arrays.copyOfRange(bytes, length / 3, length)));
             end.flush();
 
             ByteBuf arrived = Unpooled.buffer();

@@ -2,6 +2,11 @@ package io.tidewater.client.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.protocol.routing.Lanes;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
@@ -248,16 +253,70 @@ class LinksTest {
                 TableName.parse("web.clicks"), "t", 0, "job", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0]);
         var granted = new CompletableFuture<Void>();
         append("job", ALLOWANCE + 1);
-        var send = links.ask("a", stream, 7, () -> granted.complete(null), new CompletableFuture<>());
+        var send = links.ask("a", stream, 7, () -> granted.complete(null), waiter());
         assertThat(socket().sent).last().isEqualTo(new Frame.Ask(2, 0, 7));
 
         socket().say(new Frame.Go(2));
         assertThat(granted).isDone();
-        send.accept(stream.withBatch(1, 2, null, new byte[7]));
+        send.deliver(stream.withBatch(1, 2, null, stream.rows()), ByteBuffer.allocate(7));
         assertThat(socket().appendsSent()).isEmpty();
         socket().say(new Frame.Go(1));
 
         assertThat(socket().appendsSent()).containsExactly(1, 2);
+    }
+
+    @Test
+    void lentRowsThatHaveToWaitAreCopied() {
+        byte[] lent = {9, 1, 2, 9};
+        links.send("a", head("job"), ByteBuffer.wrap(lent, 1, 2), null, waiter());
+        Arrays.fill(lent, (byte) 0);
+        clock.runFor(Duration.ZERO);
+
+        assertThat(socket().sent).last().isEqualTo(new Frame.Append(1, 0, 0, 0, null, new byte[] {1, 2}));
+    }
+
+    @Test
+    void aHintIsUsedOnlyWhileItsStreamHasThatNumberOnThatConnectionForThatBearer() {
+        append("first", 1);
+        Lanes.Hint hint = pass(head("job"), null);
+        assertThat(pass(head("job"), hint)).isSameAs(hint);
+        assertThat(lastAppendsBinding().stream()).isEqualTo("job");
+
+        pass(head("job").sentBy("another"), hint);
+        assertThat(lastAppendsBinding().bearer()).isEqualTo("another");
+
+        IntStream.range(0, Frame.STREAM_NUMBERS).forEach(i -> pass(head("other" + i), null));
+        hint = pass(head("job"), hint);
+        assertThat(lastAppendsBinding().stream()).isEqualTo("job");
+
+        socket().receiver.closed(new TidewaterException(ErrorCode.UNAVAILABLE, "reset"));
+        append("first", 1);
+        pass(head("job"), hint);
+        assertThat(lastAppendsBinding().stream()).isEqualTo("job");
+    }
+
+    private static Call.Append head(String stream) {
+        return new Call.Append(
+                TableName.parse("web.clicks"), "t", 0, stream, 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0]);
+    }
+
+    private static Lanes.Waiter waiter() {
+        return new Links.FutureWaiter(new CompletableFuture<>());
+    }
+
+    private Lanes.Hint pass(Call.Append head, Lanes.Hint hint) {
+        return links.send("a", head, ByteBuffer.allocate(0), hint, waiter()).hint();
+    }
+
+    /** The stream that the node would take the latest append for. */
+    private Call.Append lastAppendsBinding() {
+        List<Frame> sent = sockets.get(sockets.size() - 1).sent;
+        int number = ((Frame.Append) sent.get(sent.size() - 1)).stream();
+        return sent.stream()
+                .filter(frame -> frame instanceof Frame.Bind bind && bind.stream() == number)
+                .map(frame -> (Call.Append) ((Frame.Bind) frame).shared())
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
     }
 
     @Test

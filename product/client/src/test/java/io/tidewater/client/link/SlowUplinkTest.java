@@ -93,7 +93,7 @@ class SlowUplinkTest {
         }
 
         private int sizeOf(Frame frame) {
-            return frame instanceof Frame.Append append ? append.rows().length : 1;
+            return frame instanceof Frame.Append append ? append.rows().remaining() : 1;
         }
 
         private void arrive(Frame frame) {

@@ -1,5 +1,6 @@
 package io.tidewater.core.connection;
 
+import io.tidewater.protocol.frame.IdTable;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.core.runtime.Sender;
@@ -8,7 +9,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call that a connection has yet to answer, and what it holds meanwhile. Only its {@link Sender} methods are thread-safe. */
-final class OpenCall implements Sender {
+final class OpenCall implements Sender, IdTable.Entry {
     enum Stage {
         /** It waits for credit behind others of its stream, which have the deadline. */
         HELD_BACK,
@@ -58,6 +59,11 @@ final class OpenCall implements Sender {
     OpenCall(Session session, int id) {
         this.session = session;
         this.id = id;
+    }
+
+    @Override
+    public int id() {
+        return id;
     }
 
     @Override

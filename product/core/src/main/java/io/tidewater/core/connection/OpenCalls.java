@@ -1,5 +1,7 @@
 package io.tidewater.core.connection;
 
+import java.util.Comparator;
+import io.tidewater.protocol.frame.IdTable;
 import io.tidewater.core.memory.Budget;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection's unanswered calls, by their ids. Each is charged to a budget or to the connection's allowance until it is dropped. */
 final class OpenCalls {
+    /** The order in which a client usually sends them. */
+    private static final Comparator<OpenCall> BY_ID = Comparator.comparingInt(OpenCall::id);
+
     private final Session session;
     private final Allowance allowance;
     private final Consumer<OpenCall> onDrop;
-    private final Map<Integer, OpenCall> byId = new LinkedHashMap<>();
+    private final IdTable<OpenCall> byId = new IdTable<>();
     private @Nullable AppendCount appendCount;
     private @Nullable Object token;
 
@@ -42,7 +47,7 @@ final class OpenCalls {
     }
 
     List<OpenCall> lateAt(long now) {
-        return byId.values().stream().filter(call -> call.isLate(now)).toList();
+        return byId.values().stream().filter(call -> call.isLate(now)).sorted(BY_ID).toList();
     }
 
     /** Opens a call that is charged to nothing. It replaces any other of that id. */
@@ -50,7 +55,7 @@ final class OpenCalls {
         drop(byId.get(id));
         var call = new OpenCall(session, id);
         call.dueNanos = session.heardNanos() + Session.DEADLINE_NANOS;
-        byId.put(id, call);
+        byId.add(call);
         return call;
     }
 
@@ -82,7 +87,7 @@ final class OpenCalls {
             return;
         }
         call.dropped = true;
-        byId.remove(call.id);
+        byId.remove(call);
         allowance.giveBack(call.allowedBytes);
         if (call.share != null) {
             call.share.release();
@@ -98,6 +103,6 @@ final class OpenCalls {
     }
 
     void dropAll() {
-        List.copyOf(byId.values()).forEach(this::drop);
+        byId.values().stream().sorted(BY_ID).forEach(this::drop);
     }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.core.connection;
 
+import java.util.ArrayList;
+import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -32,14 +34,17 @@ final class PassedCalls {
     private final Transport transport;
     private final Duration patience;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private int begun;
     private boolean ticking;
 
     private static final class Peer {
         final String address;
 
-        /** The oldest comes first. */
-        final Set<Passed> underWay = new LinkedHashSet<>();
+        /** The ends of a list of the calls under way. */
+        @Nullable
+        Passed oldest;
+
+        @Nullable
+        Passed newest;
 
         boolean silent;
         long silentSinceNanos;
@@ -56,32 +61,33 @@ final class PassedCalls {
         }
     }
 
-    /** One call. Whatever ends {@link #reply} is told to its sender. */
-    final class Passed implements BiConsumer<@Nullable Reply, @Nullable Throwable> {
-        final CompletableFuture<Reply> reply = Futures.pending();
+    /** One call. However it ends, its sender is told once. */
+    final class Passed implements Lanes.Waiter {
         Sender sender;
+
+        /** Absent for a call that is no append, whose transport is told through a future. */
+        Lanes.@Nullable Sent sent;
+
         private final Peer peer;
         private final long position;
         private final boolean timed;
         private final long beganNanos = loop.nanoTime();
-        private final int number = begun++;
+        private @Nullable Passed older;
+        private @Nullable Passed newer;
+        private boolean over;
 
         private Passed(Peer peer, long position, boolean timed, Sender sender) {
             this.peer = peer;
             this.position = position;
             this.timed = timed;
             this.sender = sender;
-        }
-
-        /** Calls that follow each other then lie side by side in a set, and the JVM need not make a hash up. */
-        @Override
-        public int hashCode() {
-            return number;
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return this == other;
+            older = peer.newest;
+            if (older == null) {
+                peer.oldest = this;
+            } else {
+                older.newer = this;
+            }
+            peer.newest = this;
         }
 
         String owner() {
@@ -89,16 +95,61 @@ final class PassedCalls {
         }
 
         @Override
-        public void accept(@Nullable Reply answer, @Nullable Throwable thrown) {
-            peer.underWay.remove(this);
+        public boolean isOver() {
+            return over;
+        }
+
+        @Override
+        public void answered(Reply reply) {
+            if (over) {
+                return;
+            }
+            over = true;
+            unlink();
             if (timed) {
                 peer.ended++;
                 peer.endedNanos += loop.nanoTime() - beganNanos;
             }
-            if (answer instanceof Reply.Failure refusal && refusal.code() == ErrorCode.MOVED) {
+            if (reply instanceof Reply.Failure refusal && refusal.code() == ErrorCode.MOVED) {
                 node.movedTo(position, refusal.route());
             }
-            sender.answer(answer != null ? answer : doubt(Objects.requireNonNull(thrown)));
+            sender.answer(reply);
+        }
+
+        /** Whatever befell the connection, even a refusal of this node's token, says nothing about the client's call. */
+        @Override
+        public void failed(TidewaterException why) {
+            answered(Reply.Failure.of(
+                    ErrorCode.UNAVAILABLE, node.address + " could not pass the call on: " + why.getMessage()));
+        }
+
+        /** Stops waiting for the owner, and tells it so. */
+        void giveUp(TidewaterException why) {
+            if (!over) {
+                failed(why);
+                cancel();
+            }
+        }
+
+        private void cancel() {
+            if (sent != null) {
+                sent.cancel();
+            }
+        }
+
+        private void unlink() {
+            if (older == null) {
+                peer.oldest = newer;
+            } else {
+                older.newer = newer;
+            }
+            if (newer == null) {
+                peer.newest = older;
+            } else {
+                newer.older = older;
+            }
+            older = null;
+            newer = null;
         }
 
         private boolean hasNewOwner() {
@@ -126,17 +177,8 @@ final class PassedCalls {
                     new Reply.Failure(ErrorCode.MOVED, node.address + " cannot reach " + peer.address, 0L, route));
             return null;
         }
-        var passed = new Passed(peer, position, timed, sender);
-        peer.underWay.add(passed);
-        passed.reply.whenComplete(passed);
         tickSoon();
-        return passed;
-    }
-
-    /** Whatever befell the connection, even a refusal of this node's token, says nothing about the client's call. */
-    private Reply doubt(Throwable thrown) {
-        String why = TidewaterException.from(thrown).getMessage();
-        return Reply.Failure.of(ErrorCode.UNAVAILABLE, node.address + " could not pass the call on: " + why);
+        return new Passed(peer, position, timed, sender);
     }
 
     private void changed(String address, Health health) {
@@ -176,7 +218,7 @@ final class PassedCalls {
             probe(peer);
         }
         reportWaits(peer, now);
-        return peer.lost || peer.silent || !peer.underWay.isEmpty();
+        return peer.lost || peer.silent || peer.oldest != null;
     }
 
     /** The connection that failed may have been the peer's other one, so no news of this one's health need ever come. */
@@ -198,19 +240,26 @@ final class PassedCalls {
     }
 
     private void giveUp(Peer peer, Predicate<Passed> which, String why) {
-        List<Passed> calls = peer.underWay.stream().filter(which).toList();
+        var calls = new ArrayList<Passed>();
+        for (Passed passed = peer.oldest; passed != null; passed = passed.newer) {
+            if (which.test(passed)) {
+                calls.add(passed);
+            }
+        }
         if (!calls.isEmpty()) {
             var cause = new TidewaterException(ErrorCode.UNAVAILABLE, peer.address + why);
-            calls.forEach(passed -> passed.reply.completeExceptionally(cause));
+            // All end first, or cancelling one could let out the next of its stream.
+            calls.forEach(passed -> passed.failed(cause));
+            calls.forEach(Passed::cancel);
         }
     }
 
     private void reportWaits(Peer peer, long now) {
-        long oldest = peer.underWay.stream()
-                .filter(passed -> passed.timed)
-                .findFirst()
-                .map(passed -> now - passed.beganNanos)
-                .orElse(0L);
+        Passed first = peer.oldest;
+        while (first != null && !first.timed) {
+            first = first.newer;
+        }
+        long oldest = first == null ? 0 : now - first.beganNanos;
         var sample = new PeerWaits.Sample(peer.ended, peer.endedNanos / Math.max(1, peer.ended), oldest);
         node.waits().report(peer, peer.address, sample);
         peer.ended = 0;

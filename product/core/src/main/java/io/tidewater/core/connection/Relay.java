@@ -1,5 +1,8 @@
 package io.tidewater.core.connection;
 
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.runtime.Binding;
+import java.nio.ByteBuffer;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.time.Futures;
@@ -40,10 +43,8 @@ public final class Relay {
     /** They share the node's other connections, so that a large reply delays no acknowledgement. */
     private final PassedCalls others;
 
-    private final IdentityHashMap<Sender, Room> rooms = new IdentityHashMap<>();
-
-    /** What has been asked of an owner for rows that have yet to come. */
-    private record Room(PassedCalls.Passed call, Consumer<Call.Append> send) {}
+    /** What has been asked of owners for rows that have yet to come. */
+    private final IdentityHashMap<Sender, PassedCalls.Passed> rooms = new IdentityHashMap<>();
 
     Relay(Relaying node, Scheduler loop, Lanes lanes, Transport peers) {
         this.node = node;
@@ -74,9 +75,9 @@ public final class Relay {
                 sent.whenCompleteAsync(
                         (replies, thrown) -> {
                             if (thrown == null) {
-                                passed.reply.complete(replies.getFirst());
+                                passed.answered(replies.getFirst());
                             } else {
-                                passed.reply.completeExceptionally(thrown);
+                                passed.failed(TidewaterException.from(thrown));
                             }
                         },
                         loop);
@@ -86,22 +87,28 @@ public final class Relay {
         return answer;
     }
 
-    /** Passes on an append, behind its stream's earlier ones. On the loop. */
-    public void pass(Route route, long position, Call.Append append, Sender sender) {
-        Room room = rooms.isEmpty() ? null : rooms.remove(sender);
-        if (room == null) {
-            var passed = appends.begin(route, position, !node.waits().mayBeThrottled(append), sender);
+    /**
+     * Passes on an append, behind its stream's earlier ones. On the loop.
+     *
+     * @param head the append, whose own rows are ignored
+     * @param rows lent until this returns
+     */
+    public void pass(Route route, Binding binding, Call.Append head, ByteBuffer rows, Sender sender) {
+        PassedCalls.Passed asked = rooms.isEmpty() ? null : rooms.remove(sender);
+        if (asked == null) {
+            var passed = appends.begin(route, binding.position(), !node.waits().mayBeThrottled(head), sender);
             if (passed != null) {
-                lanes.send(passed.owner(), append, passed.reply);
+                passed.sent = lanes.send(passed.owner(), head, rows, binding.lane(), passed);
+                binding.wentBy(passed.sent == null ? null : passed.sent.hint());
             }
-        } else if (room.call.reply.isDone() || !room.call.owner().equals(route.address())) {
+        } else if (asked.sent == null || asked.isOver() || !asked.owner().equals(route.address())) {
             // Rows of this size must not wait here for another grant.
-            room.call.reply.cancel(false);
-            sender.answer(
-                    Reply.Failure.of(ErrorCode.UNAVAILABLE, "the owner's grant has lapsed: send the batch again"));
+            var lapsed = new TidewaterException(ErrorCode.UNAVAILABLE, "the owner's grant has lapsed: send the batch again");
+            asked.giveUp(lapsed);
+            sender.answer(Reply.Failure.of(lapsed));
         } else {
-            room.call.sender = sender;
-            room.send.accept(append);
+            asked.sender = sender;
+            asked.sent.deliver(head, rows);
         }
     }
 
@@ -126,12 +133,12 @@ public final class Relay {
             }
         });
         if (passed != null) {
-            var send = lanes.ask(passed.owner(), stream, bytes, () -> verdict.complete(null), passed.reply);
-            rooms.put(sender, new Room(passed, send));
+            passed.sent = lanes.ask(passed.owner(), stream, bytes, () -> verdict.complete(null), passed);
+            rooms.put(sender, passed);
             over.whenCompleteAsync(
                     (_, _) -> {
                         if (rooms.remove(sender) != null) {
-                            passed.reply.cancel(false);
+                            passed.giveUp(new TidewaterException(ErrorCode.UNAVAILABLE, "the rows never came"));
                         }
                     },
                     loop);

@@ -1,5 +1,6 @@
 package io.tidewater.core.connection;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -23,7 +24,17 @@ public interface Service {
     CompletableFuture<? extends Reply> answer(Call<?> call);
 
     /**
-     * Starts an append, behind its stream's earlier ones. May throw. Its stream has passed {@link #check}. Unless overridden, the append is
+     * Passes an append on if another node owns its shard, and returns whether it has. May throw. Its stream has passed {@link #check}.
+     *
+     * @param head the append, whose own rows are to be ignored
+     * @param rows lent until this returns
+     */
+    default boolean passOn(Binding binding, Call.Append head, ByteBuffer rows, Sender sender) {
+        return false;
+    }
+
+    /**
+     * Starts an append that was not passed on, behind its stream's earlier ones. May throw. Its stream has passed {@link #check}. Unless overridden, the append is
      * answered like any other call.
      *
      * @param bulk checks the rows if they are too many for the calling thread
@@ -35,7 +46,7 @@ public interface Service {
 
     /**
      * Asks a stream's owner to set memory aside for an append of this many bytes. The stream has passed {@link #check},
-     * and the same {@code sender} later comes to {@link #append}. The result completes when the append may be sent, or
+     * and the same {@code sender} later comes to {@link #passOn} or {@link #append}. The result completes when the append may be sent, or
      * with a {@link Reply.Failure} or an exception that refuses it. Unless overridden, there is always room.
      *
      * @param over completes once the append has been started, or never will be

@@ -1,5 +1,6 @@
 package io.tidewater.core.connection;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -178,7 +179,7 @@ public final class Session {
         begin(open, call);
         if (call instanceof Call.Append append) {
             service.check(append);
-            start(open, new Binding(append), append);
+            start(open, new Binding(append), append, ByteBuffer.wrap(append.rows()));
         } else {
             await(open, service.answer(call));
         }
@@ -186,9 +187,9 @@ public final class Session {
 
     private void append(Frame.Append frame) {
         StreamNumbers.Bound stream = streams.get(frame.stream());
-        Call.Append call = stream.complete(frame);
+        Call.Append call = stream.headOf(frame);
         OpenCall open = calls.get(frame.id());
-        int bytes = frame.rows().length;
+        int bytes = frame.rows().remaining();
         if (open != null && open.stage == OpenCall.Stage.AWAITED && bytes <= open.bytes) {
             Objects.requireNonNull(open.share).passTo(call.table());
         } else if (allowance.covers(bytes)) {
@@ -201,7 +202,7 @@ public final class Session {
         if (bytes <= FrameReader.SMALL_BYTES) {
             output.addToBatch(open, heardNanos);
         }
-        start(open, stream.binding, call);
+        start(open, stream.binding, call, frame.rows());
     }
 
     private void begin(OpenCall open, Call<?> call) {
@@ -212,8 +213,11 @@ public final class Session {
     }
 
     /** Appends are handed on as they come, so their order is kept by the owner's queue alone. */
-    private void start(OpenCall open, Binding binding, Call.Append call) {
-        service.append(binding, call, open, sessions.port.bulk());
+    private void start(OpenCall open, Binding binding, Call.Append head, ByteBuffer rows) {
+        if (!service.passOn(binding, head, rows, open)) {
+            Call.Append whole = head.withBatch(head.offset(), head.sequence(), head.cursor(), Frame.Append.keep(rows));
+            service.append(binding, whole, open, sessions.port.bulk());
+        }
         open.endCredit();
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.core.connection;
 
+import java.util.ArrayDeque;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.AppendPacer;
@@ -42,6 +43,11 @@ final class SessionOutput {
     /** Whose acknowledgements wait without a timer, until they are late. */
     private @Nullable AckBatch heldLong;
 
+    /** Acknowledgements that wait for others. They are encoded only when they leave, so that a held one touches no socket. */
+    private @Nullable Held lastHeld;
+
+    private record Held(Frame.Answer answer, @Nullable Held before) {}
+
     private long sentNanos;
     private boolean flushDue;
     private boolean closed;
@@ -62,6 +68,7 @@ final class SessionOutput {
 
     void send(Frame frame) {
         if (!closed) {
+            writeHeld();
             pipe.write(frame);
             flushSoon();
         }
@@ -93,10 +100,21 @@ final class SessionOutput {
     void answer(OpenCall call, Reply reply, int openCalls) {
         AckBatch others = call.ackBatch;
         if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
-            pipe.write(new Frame.Answer(call.id, reply));
+            lastHeld = new Held(new Frame.Answer(call.id, reply), lastHeld);
             flushAfterHold(others, openCalls);
         } else {
             send(new Frame.Answer(call.id, reply));
+        }
+    }
+
+    private void writeHeld() {
+        if (lastHeld != null) {
+            var inOrder = new ArrayDeque<Frame>();
+            for (Held held = lastHeld; held != null; held = held.before) {
+                inOrder.addFirst(held.answer);
+            }
+            lastHeld = null;
+            inOrder.forEach(pipe::write);
         }
     }
 
@@ -129,6 +147,7 @@ final class SessionOutput {
         }
         sentNanos = sessions.loop.nanoTime();
         if (!closed) {
+            writeHeld();
             sessions.addNews(this, pipe);
             pipe.flush();
         }

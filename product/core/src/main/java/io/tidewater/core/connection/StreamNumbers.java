@@ -45,8 +45,9 @@ final class StreamNumbers {
             return shared;
         }
 
-        Call.Append complete(Frame.Append frame) {
-            return shared.withBatch(frame.offset(), frame.sequence(), frame.cursor(), frame.rows());
+        /** The append without its rows. */
+        Call.Append headOf(Frame.Append frame) {
+            return shared.withBatch(frame.offset(), frame.sequence(), frame.cursor(), shared.rows());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.core.runtime;
 
+import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.TabletRef;
 import java.util.function.Function;
@@ -14,6 +15,7 @@ public final class Binding {
     private final TabletRef ref;
     private final long position;
     private volatile @Nullable KnownTablet tablet;
+    private Lanes.@Nullable Hint lane;
 
     /** For the appends that name the same tablet as this one. */
     public Binding(Call.Append stream) {
@@ -24,6 +26,18 @@ public final class Binding {
     /** The tablet's place in the hash space. */
     public long position() {
         return position;
+    }
+
+    /** How the stream's last append was passed on to another node. Only the thread of the stream's connection uses this. */
+    public Lanes.@Nullable Hint lane() {
+        return lane;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Storing even the same reference again makes work for the collector.
+    public void wentBy(Lanes.@Nullable Hint latest) {
+        if (lane != latest) {
+            lane = latest;
+        }
     }
 
     /** Looks the tablet up only if it has not been found yet, or has gone since. */

@@ -1,5 +1,6 @@
 package io.tidewater.protocol.frame;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,33 @@ public sealed interface Frame {
     /** Gives a number to what a stream's appends share: all of {@code shared} but offset, sequence, cursor and rows. */
     record Bind(int stream, Call<?> shared) implements Frame {}
 
+    /** @param rows may be a part of the bytes that the frame was read from, and so only lent to whoever receives it. Nobody moves their position */
     record Append(
             int id,
             int stream,
             long offset,
             long sequence,
             @Nullable String cursor,
-            byte[] rows) implements Frame {}
+            ByteBuffer rows) implements Frame {
+        public Append(int id, int stream, long offset, long sequence, @Nullable String cursor, byte[] rows) {
+            this(id, stream, offset, sequence, cursor, ByteBuffer.wrap(rows));
+        }
+
+        /** The same frame, with rows of its own. */
+        public Append kept() {
+            return new Append(id, stream, offset, sequence, cursor, keep(rows));
+        }
+
+        /** The rows as an array that may be kept. Rows that fill an array are not lent, and so are not copied. */
+        public static byte[] keep(ByteBuffer rows) {
+            if (rows.hasArray() && rows.array().length == rows.remaining()) {
+                return rows.array();
+            }
+            byte[] copy = new byte[rows.remaining()];
+            rows.get(rows.position(), copy);
+            return copy;
+        }
+    }
 
     /** Asks for room for an append's rows. */
     record Ask(int id, int stream, int bytes) implements Frame {}

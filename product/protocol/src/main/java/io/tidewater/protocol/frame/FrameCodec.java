@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +48,16 @@ public final class FrameCodec {
 
     private static final byte[] NOTHING = {};
 
+    /** Takes a frame's bytes, piece by piece. */
+    public interface Out {
+        void put(byte[] bytes);
+
+        /** The rows are only lent, and their position must stay. */
+        default void putRows(ByteBuffer rows) {
+            put(Frame.Append.keep(rows));
+        }
+    }
+
     private final ObjectMapper mapper;
     private final ObjectWriter replies;
     private final @Nullable Function<byte[], Call<?>> callReader;
@@ -75,14 +84,14 @@ public final class FrameCodec {
     }
 
     /** Gives the frame's bytes in pieces, of which an append's rows are one. If it throws, it has given none. */
-    public void encode(Frame frame, Consumer<byte[]> out) {
+    public void encode(Frame frame, Out out) {
         if (frame instanceof Frame.Append append) {
             encodeAppend(append, out);
         } else if (frame instanceof Frame.Answer answer
                 && answer.reply() instanceof Reply.Appended appended
                 && appended.unverified() == null
                 && appended.stamp() == null) {
-            out.accept(start(APPENDED, answer.id(), Long.BYTES, 0)
+            out.put(start(APPENDED, answer.id(), Long.BYTES, 0)
                     .putLong(appended.nextOffset())
                     .array());
         } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Converted converted) {
@@ -96,7 +105,7 @@ public final class FrameCodec {
         } else if (frame instanceof Frame.Bind bind) {
             whole(BIND, bind.stream(), bytesOf(mapper.writer(), bind.shared()), out);
         } else if (frame instanceof Frame.Ask ask) {
-            out.accept(start(ASK, ask.id(), Short.BYTES + Integer.BYTES, 0)
+            out.put(start(ASK, ask.id(), Short.BYTES + Integer.BYTES, 0)
                     .putShort((short) ask.stream())
                     .putInt(ask.bytes())
                     .array());
@@ -109,7 +118,7 @@ public final class FrameCodec {
         } else if (frame instanceof Frame.Ping ping) {
             whole(PING, ping.id(), NOTHING, out);
         } else if (frame instanceof Frame.Allowance allowance) {
-            out.accept(start(ALLOWANCE, 0, Integer.BYTES, 0)
+            out.put(start(ALLOWANCE, 0, Integer.BYTES, 0)
                     .putInt(allowance.bytes())
                     .array());
         } else if (frame instanceof Frame.Go go) {
@@ -124,7 +133,7 @@ public final class FrameCodec {
         return bytesOf(replies, reply);
     }
 
-    public static void encodeAnswer(int id, byte[] reply, Consumer<byte[]> out) {
+    public static void encodeAnswer(int id, byte[] reply, Out out) {
         whole(REPLY, id, reply, out);
     }
 
@@ -196,13 +205,13 @@ public final class FrameCodec {
                         ((Reply.Converted) reply).rejected(), rows, ((Reply.Converted) reply).newColumns());
     }
 
-    private void encodeWithRows(Frame.Answer answer, byte[] rows, Consumer<byte[]> out) {
+    private void encodeWithRows(Frame.Answer answer, byte[] rows, Out out) {
         byte[] reply = encode(withRows(answer.reply(), NOTHING));
-        out.accept(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, rows.length)
+        out.put(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, rows.length)
                 .putInt(reply.length)
                 .put(reply)
                 .array());
-        out.accept(rows);
+        out.put(rows);
     }
 
     private static byte[] headOf(byte[] body) {
@@ -230,25 +239,25 @@ public final class FrameCodec {
         }
     }
 
-    private static void encodeAppend(Frame.Append append, Consumer<byte[]> out) {
+    private static void encodeAppend(Frame.Append append, Out out) {
         String cursor = append.cursor();
         byte[] text = cursor == null ? NOTHING : cursor.getBytes(UTF_8);
         if (cursor != null && !cursor.equals(new String(text, UTF_8))) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "cursor is not valid Unicode");
         }
-        out.accept(start(APPEND, append.id(), APPEND_BYTES + text.length, append.rows().length)
+        out.put(start(APPEND, append.id(), APPEND_BYTES + text.length, append.rows().remaining())
                 .putShort((short) append.stream())
                 .putLong(append.offset())
                 .putLong(append.sequence())
                 .putInt(cursor == null ? -1 : text.length)
                 .put(text)
                 .array());
-        out.accept(append.rows());
+        out.putRows(append.rows());
     }
 
-    private static void whole(int kind, int id, byte[] body, Consumer<byte[]> out) {
-        out.accept(start(kind, id, 0, body.length).array());
-        out.accept(body);
+    private static void whole(int kind, int id, byte[] body, Out out) {
+        out.put(start(kind, id, 0, body.length).array());
+        out.put(body);
     }
 
     /** A header with room for {@code fields} bytes, which a piece of {@code rest} bytes will follow. */

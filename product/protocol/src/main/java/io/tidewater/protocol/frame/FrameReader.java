@@ -14,7 +14,10 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one connection's bytes apart, however they are cut. An append's rows are copied once, into their own array. */
+/**
+ * Takes one connection's bytes apart, however they are cut. A small append that has come in one piece is read in place, so that a
+ * relay need not copy its rows. Those of any other are gathered in an array of their own.
+ */
 public final class FrameReader {
     /** A body up to this size is held unasked, and is decoded in about a millisecond at worst. */
     public static final int SMALL_BYTES = 64 << 10;
@@ -65,6 +68,12 @@ public final class FrameReader {
     /** Throws a {@link TidewaterException} if the bytes are no frames, after which the connection is of no use. */
     public void feed(ByteBuffer bytes) {
         while (true) {
+            if (atNode && !isMidFrame() && readInPlace(bytes)) {
+                continue;
+            }
+            if (!isMidFrame() && !bytes.hasRemaining()) {
+                return;
+            }
             int count = Math.min(wanted - filled, bytes.remaining());
             if (part == Part.SKIPPED) {
                 bytes.position(bytes.position() + count);
@@ -84,13 +93,47 @@ public final class FrameReader {
         return part != Part.HEADER || filled > 0;
     }
 
+    /** Returns whether the bytes began with a whole small append. */
+    private boolean readInPlace(ByteBuffer bytes) {
+        int header = bytes.position();
+        int body = header + HEADER_BYTES;
+        if (bytes.limit() - body < APPEND_BYTES || bytes.get(header + Integer.BYTES) != FrameCodec.APPEND) {
+            return false;
+        }
+        int bodyBytes = bytes.getInt(header);
+        if (bodyBytes < APPEND_BYTES || bodyBytes > Math.min(SMALL_BYTES, bytes.limit() - body)) {
+            return false;
+        }
+        kind = FrameCodec.APPEND;
+        length = bodyBytes;
+        id = bytes.getInt(header + Integer.BYTES + 1);
+        int cursorBytes = cursorBytesOf(bytes, body);
+        int rows = body + APPEND_BYTES;
+        cursor = null;
+        if (cursorBytes >= 0) {
+            cursor = new byte[cursorBytes];
+            bytes.get(rows, cursor);
+            rows += cursorBytes;
+        }
+        int end = body + bodyBytes;
+        Frame frame = appendOf(bytes, body, bytes.slice(rows, end - rows));
+        bytes.position(end);
+        sink.receive(frame);
+        return true;
+    }
+
+    private int cursorBytesOf(ByteBuffer bytes, int body) {
+        int cursorBytes = bytes.getInt(body + APPEND_BYTES - Integer.BYTES);
+        require(cursorBytes >= -1 && cursorBytes <= length - APPEND_BYTES, "its cursor's length is wrong");
+        return cursorBytes;
+    }
+
     private void advance() {
         byte[] full = target;
         switch (part) {
             case HEADER -> beginBody();
             case APPEND_FIELDS -> {
-                int cursorBytes = fields.getInt(APPEND_BYTES - Integer.BYTES);
-                require(cursorBytes >= -1 && cursorBytes <= length - APPEND_BYTES, "its cursor's length is wrong");
+                int cursorBytes = cursorBytesOf(fields, 0);
                 cursor = null;
                 expect(
                         cursorBytes < 0 ? Part.ROWS : Part.CURSOR,
@@ -102,7 +145,7 @@ public final class FrameReader {
             }
             case ROWS -> {
                 expect(Part.HEADER, HEADER_BYTES);
-                sink.receive(appendOf(full));
+                sink.receive(appendOf(fields, 0, ByteBuffer.wrap(full)));
             }
             case BODY -> {
                 expect(Part.HEADER, HEADER_BYTES);
@@ -151,7 +194,7 @@ public final class FrameReader {
         return kind == FrameCodec.CALL || kind == FrameCodec.CALL_WITH_ROWS;
     }
 
-    private Frame appendOf(byte[] rows) {
+    private Frame appendOf(ByteBuffer bytes, int body, ByteBuffer rows) {
         String text = cursor == null ? null : new String(cursor, UTF_8);
         // A decoder that reports faults costs more than a small batch's rows do.
         if (text != null && !Arrays.equals(text.getBytes(UTF_8), cursor)) {
@@ -159,9 +202,9 @@ public final class FrameReader {
         }
         return new Frame.Append(
                 id,
-                fields.getChar(0),
-                fields.getLong(Short.BYTES),
-                fields.getLong(Short.BYTES + Long.BYTES),
+                bytes.getChar(body),
+                bytes.getLong(body + Short.BYTES),
+                bytes.getLong(body + Short.BYTES + Long.BYTES),
                 text,
                 rows);
     }

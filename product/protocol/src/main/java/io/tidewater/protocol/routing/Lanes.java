@@ -1,24 +1,58 @@
 package io.tidewater.protocol.routing;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The connections over which one thread of a node passes appends on. Both methods are called on that thread. Each append
- * is sent once, and failing or cancelling its {@code reply} gives it up.
+ * The connections over which one thread of a node passes appends on. Everything here is called on that thread, and each append is
+ * sent once. Appends are too many to have a future each, or a copy of their rows.
  */
 public interface Lanes extends Transport {
-    void send(String address, Call.Append append, CompletableFuture<Reply> reply);
+    /** Is told how a call has ended. */
+    interface Waiter {
+        void answered(Reply reply);
+
+        /** The outcome is unknown. */
+        void failed(TidewaterException why);
+
+        /** Whether it has been told, or has stopped waiting. Nothing more of the call is sent then. */
+        boolean isOver();
+    }
+
+    /** What a connection knows of a stream, which saves it a search for the stream's next append. */
+    interface Hint {}
+
+    /** A call that is under way. */
+    interface Sent {
+        /** Tells the other node that nobody waits for the reply any more. */
+        void cancel();
+
+        @Nullable
+        Hint hint();
+
+        /** Sends the rows for which {@link #ask} has got room. The arguments are those of {@link #send}. */
+        void deliver(Call.Append head, ByteBuffer rows);
+    }
 
     /**
-     * Asks for room for rows that are not here yet.
+     * Gives null if the waiter has been failed at once.
+     *
+     * @param head the append, whose own rows are ignored
+     * @param rows lent until this returns. They are copied only if they cannot be written at once
+     * @param hint from an append that differed at most in its batch and its bearer
+     */
+    @Nullable
+    Sent send(String address, Call.Append head, ByteBuffer rows, @Nullable Hint hint, Waiter waiter);
+
+    /**
+     * Asks for room for rows that are not here yet. Gives null if the waiter has been failed at once.
      *
      * @param stream an append of that stream, without rows
-     * @param granted is run when there is room. A refusal completes {@code reply} instead
-     * @return takes the append after that, as long as {@code reply} has not ended
+     * @param granted is run when there is room. A refusal goes to the waiter instead
      */
-    Consumer<Call.Append> ask(
-            String address, Call.Append stream, int bytes, Runnable granted, CompletableFuture<Reply> reply);
+    @Nullable
+    Sent ask(String address, Call.Append stream, int bytes, Runnable granted, Waiter waiter);
 }

@@ -49,7 +49,7 @@ class FrameReaderTest {
     private final FrameReader.Sink sink = new FrameReader.Sink() {
         @Override
         public void receive(Frame frame) {
-            read.add(frame);
+            read.add(frame instanceof Frame.Append append ? append.kept() : frame);
         }
 
         @Override
@@ -57,6 +57,18 @@ class FrameReaderTest {
             return false;
         }
     };
+
+    @Test
+    void appendsThatComeWholeAreReadInPlace() {
+        List<Frame> appends = OF_A_CLIENT.subList(2, 5);
+        byte[] bytes = bytesOf(FrameCodec.CBOR, appends);
+        ByteBuffer socket = ByteBuffer.allocateDirect(bytes.length).put(bytes).flip();
+
+        new FrameReader(FrameCodec.CBOR, true, read::add).feed(socket);
+
+        assertThat(read).isEqualTo(appends);
+        assertThat(read).allMatch(frame -> ((Frame.Append) frame).rows().isDirect());
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

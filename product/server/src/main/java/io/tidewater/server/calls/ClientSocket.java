@@ -113,7 +113,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
         if (inLine.isEmpty()) {
             session().receive(checked(frame));
         } else {
-            inLine.add(CompletableFuture.completedFuture(frame));
+            inLine.add(CompletableFuture.completedFuture(frame instanceof Frame.Append append ? append.kept() : frame));
         }
     }
 

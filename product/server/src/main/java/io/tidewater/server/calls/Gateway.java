@@ -1,5 +1,6 @@
 package io.tidewater.server.calls;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -93,17 +94,27 @@ public final class Gateway {
             }
 
             @Override
+            public boolean passOn(Binding binding, Call.Append head, ByteBuffer rows, Sender sender) {
+                Route route = relay == null ? null : relay.routeOf(binding.position());
+                if (relay == null || route == null) {
+                    return false;
+                }
+                relay.pass(route, binding, admit(head), rows, sender);
+                return true;
+            }
+
+            @Override
             public void append(Binding binding, Call.Append sent, Sender sender, Executor bulk) {
+                Call.Append append = admit(sent);
+                sender.timeWith(appendWaits);
+                node.append(binding, append, sender, bulk);
+            }
+
+            private Call.Append admit(Call.Append sent) {
                 Call.Append append = mark(sent, grant);
                 checkPeer(append);
                 CallRules.checkBatch(append);
-                Route route = relay == null ? null : relay.routeOf(binding.position());
-                if (relay != null && route != null) {
-                    relay.pass(route, binding.position(), append, sender);
-                } else {
-                    sender.timeWith(appendWaits);
-                    node.append(binding, append, sender, bulk);
-                }
+                return append;
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.tidewater.server.wire;
 
+import java.nio.ByteBuffer;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
@@ -121,14 +122,18 @@ final class BareNode {
         }
 
         @Override
-        public void append(Binding binding, Call.Append append, Sender sender, Executor bulk) {
+        public boolean passOn(Binding binding, Call.Append head, ByteBuffer rows, Sender sender) {
             Route route = relay == null ? null : relay.routeOf(binding.position());
             if (route != null) {
-                relay.pass(route, binding.position(), append, sender);
-            } else {
-                logs.get((int) (binding.position() % SHARDS))
-                        .add(() -> sender.answer(new Reply.Appended(append.offset() + 1)));
+                relay.pass(route, binding, head, rows, sender);
             }
+            return route != null;
+        }
+
+        @Override
+        public void append(Binding binding, Call.Append append, Sender sender, Executor bulk) {
+            logs.get((int) (binding.position() % SHARDS))
+                    .add(() -> sender.answer(new Reply.Appended(append.offset() + 1)));
         }
 
         @Override

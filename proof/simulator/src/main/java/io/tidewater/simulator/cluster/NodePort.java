@@ -1,5 +1,7 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.protocol.frame.Frame;
+import java.nio.ByteBuffer;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
@@ -88,14 +90,20 @@ final class NodePort implements Network.Port {
             }
 
             @Override
-            public void append(Binding binding, Call.Append sent, Sender waiting, Executor bulk) {
-                Call.Append append = withToken(sent);
+            public boolean passOn(Binding binding, Call.Append sent, ByteBuffer rows, Sender waiting) {
                 Route route = direct ? null : relay.routeOf(binding.position());
                 if (route != null) {
-                    network.passedOn(sender, host, append);
-                    relay.pass(route, binding.position(), append, waiting);
-                    return;
+                    Call.Append head = withToken(sent);
+                    byte[] kept = Frame.Append.keep(rows);
+                    network.passedOn(sender, host, head.withBatch(head.offset(), head.sequence(), head.cursor(), kept));
+                    relay.pass(route, binding, head, rows, waiting);
                 }
+                return route != null;
+            }
+
+            @Override
+            public void append(Binding binding, Call.Append sent, Sender waiting, Executor bulk) {
+                Call.Append append = withToken(sent);
                 CompletableFuture<Reply> observed = Futures.pending();
                 network.arrived(sender, host, append);
                 network.answer(host, append, _ -> observed);
