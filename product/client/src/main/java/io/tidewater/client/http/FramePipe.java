@@ -1,11 +1,11 @@
 package io.tidewater.client.http;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.Pipe;
+import java.nio.ByteBuffer;
 
 /** Frames in the binary messages of a WebSocket, at either end of it. */
 public abstract class FramePipe extends BinarySocket implements Pipe, FrameCodec.Out {

@@ -1,12 +1,12 @@
 package io.tidewater.client.link;
 
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.protocol.routing.Lanes;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.routing.Lanes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;

@@ -1,26 +1,25 @@
 package io.tidewater.client.link;
 
-import java.util.Comparator;
-import java.nio.ByteBuffer;
-import io.tidewater.protocol.frame.IdTable;
-import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.IdTable;
 import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.protocol.frame.ProtocolVersion;
+import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.protocol.routing.Transport;
 import io.tidewater.protocol.routing.Transport.Health;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of one connection. It watches the connection, and leaves deadlines to the node. On the loop. */
@@ -291,8 +290,7 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         }
         if (pinging) {
             awaitPing(now);
-        } else if (now - oldest().madeNanos >= PING_AFTER_NANOS
-                && now - pingNanos >= PING_AFTER_NANOS) {
+        } else if (now - oldest().madeNanos >= PING_AFTER_NANOS && now - pingNanos >= PING_AFTER_NANOS) {
             ping();
         }
         return true;
@@ -319,9 +317,7 @@ final class Link implements Dialer.Receiver, Credits.Writer {
 
     private void greeted(Frame.Hello hello) {
         credits = new Credits(
-                hello.allowance(),
-                links.belongToNode() ? Frame.PEER_STREAM_NUMBERS : Frame.STREAM_NUMBERS,
-                this);
+                hello.allowance(), links.belongToNode() ? Frame.PEER_STREAM_NUMBERS : Frame.STREAM_NUMBERS, this);
         heardNanos = links.loop.nanoTime();
         pinging = false;
         silent = false;

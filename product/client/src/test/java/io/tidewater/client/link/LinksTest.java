@@ -2,11 +2,8 @@ package io.tidewater.client.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.protocol.routing.Lanes;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
@@ -16,9 +13,12 @@ import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.protocol.routing.Transport.Health;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

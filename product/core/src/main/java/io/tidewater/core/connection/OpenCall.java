@@ -1,9 +1,9 @@
 package io.tidewater.core.connection;
 
-import io.tidewater.protocol.frame.IdTable;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.core.runtime.Sender;
+import io.tidewater.protocol.frame.IdTable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,9 @@
 package io.tidewater.core.connection;
 
-import java.util.Comparator;
-import io.tidewater.protocol.frame.IdTable;
 import io.tidewater.core.memory.Budget;
-import java.util.LinkedHashMap;
+import io.tidewater.protocol.frame.IdTable;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +45,10 @@ final class OpenCalls {
     }
 
     List<OpenCall> lateAt(long now) {
-        return byId.values().stream().filter(call -> call.isLate(now)).sorted(BY_ID).toList();
+        return byId.values().stream()
+                .filter(call -> call.isLate(now))
+                .sorted(BY_ID)
+                .toList();
     }
 
     /** Opens a call that is charged to nothing. It replaces any other of that id. */

@@ -1,23 +1,22 @@
 package io.tidewater.core.connection;
 
-import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.runtime.Binding;
-import java.nio.ByteBuffer;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.protocol.routing.Transport;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +102,8 @@ public final class Relay {
             }
         } else if (asked.sent == null || asked.isOver() || !asked.owner().equals(route.address())) {
             // Rows of this size must not wait here for another grant.
-            var lapsed = new TidewaterException(ErrorCode.UNAVAILABLE, "the owner's grant has lapsed: send the batch again");
+            var lapsed =
+                    new TidewaterException(ErrorCode.UNAVAILABLE, "the owner's grant has lapsed: send the batch again");
             asked.giveUp(lapsed);
             sender.answer(Reply.Failure.of(lapsed));
         } else {

@@ -1,12 +1,12 @@
 package io.tidewater.core.connection;
 
-import java.nio.ByteBuffer;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Frame;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 

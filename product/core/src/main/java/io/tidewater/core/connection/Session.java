@@ -1,6 +1,5 @@
 package io.tidewater.core.connection;
 
-import java.nio.ByteBuffer;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -12,6 +11,7 @@ import io.tidewater.core.runtime.Binding;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.frame.Pipe;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.tidewater.core.runtime;
 
-import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.protocol.routing.Lanes;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.tidewater.protocol.frame;
 
-import java.nio.ByteBuffer;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** What travels on a connection between a client and a node. docs/connection.md gives the bytes and the rules. */
@@ -28,7 +28,7 @@ public sealed interface Frame {
     /** Gives a number to what a stream's appends share: all of {@code shared} but offset, sequence, cursor and rows. */
     record Bind(int stream, Call<?> shared) implements Frame {}
 
-    /** @param rows may be a part of the bytes that the frame was read from, and so only lent to whoever receives it. Nobody moves their position */
+    /** Its rows may be a part of the bytes that it was read from, and are then only lent to its receiver. Nobody moves their position. */
     record Append(
             int id,
             int stream,
@@ -47,7 +47,7 @@ public sealed interface Frame {
 
         /** The rows as an array that may be kept. Rows that fill an array are not lent, and so are not copied. */
         public static byte[] keep(ByteBuffer rows) {
-            if (rows.hasArray() && rows.array().length == rows.remaining()) {
+            if (rows.hasArray() && rows.arrayOffset() == 0 && rows.array().length == rows.remaining()) {
                 return rows.array();
             }
             byte[] copy = new byte[rows.remaining()];

@@ -245,7 +245,11 @@ public final class FrameCodec {
         if (cursor != null && !cursor.equals(new String(text, UTF_8))) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "cursor is not valid Unicode");
         }
-        out.put(start(APPEND, append.id(), APPEND_BYTES + text.length, append.rows().remaining())
+        out.put(start(
+                        APPEND,
+                        append.id(),
+                        APPEND_BYTES + text.length,
+                        append.rows().remaining())
                 .putShort((short) append.stream())
                 .putLong(append.offset())
                 .putLong(append.sequence())

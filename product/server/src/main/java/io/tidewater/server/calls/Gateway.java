@@ -1,6 +1,5 @@
 package io.tidewater.server.calls;
 
-import java.nio.ByteBuffer;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -17,6 +16,7 @@ import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Requester;
 import io.tidewater.server.metrics.Latencies;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;

@@ -1,6 +1,5 @@
 package io.tidewater.server.wire;
 
-import java.nio.ByteBuffer;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
@@ -28,6 +27,7 @@ import io.tidewater.server.http.HttpListener;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

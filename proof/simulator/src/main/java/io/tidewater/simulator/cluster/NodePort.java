@@ -1,7 +1,5 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.protocol.frame.Frame;
-import java.nio.ByteBuffer;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
@@ -15,9 +13,11 @@ import io.tidewater.core.memory.Budget;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Sender;
+import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

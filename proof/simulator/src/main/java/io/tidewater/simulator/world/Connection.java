@@ -177,7 +177,8 @@ final class Connection {
         if (frame instanceof Frame.Request request && request.call() instanceof Call.Append append) {
             return FRAME_BYTES + append.rows().length;
         }
-        return FRAME_BYTES + (frame instanceof Frame.Append append ? append.rows().remaining() : 0);
+        return FRAME_BYTES
+                + (frame instanceof Frame.Append append ? append.rows().remaining() : 0);
     }
 
     private static boolean isForAJob(Frame frame) {
