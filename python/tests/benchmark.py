@@ -16,7 +16,14 @@ import pyarrow as pa
 import tidewater
 
 # The rows in a batch, and how many batches are appended: from a frame, and from dicts.
-SIZES = [(1, 20_000, 20_000), (13, 10_000, 10_000), (100, 1000, 1000), (1000, 1000, 500), (10_000, 300, 50), (100_000, 50, 5)]
+SIZES = [
+    (1, 20_000, 20_000),
+    (13, 10_000, 10_000),
+    (100, 1000, 1000),
+    (1000, 1000, 500),
+    (10_000, 300, 50),
+    (100_000, 50, 5),
+]
 
 
 def rows_of(count: int) -> pa.Table:
