@@ -45,6 +45,12 @@ public interface RowMemory {
     /** Whether rows should be packed now rather than when they are due. */
     boolean isShort();
 
+    /**
+     * Whether this shard should pack early, so that the node does not become short. Only the shard with the most rows does. That
+     * spreads the shards' rounds evenly over time, whereas a shortage makes them all pack at once.
+     */
+    boolean isNextToPack();
+
     /** Whether even tables that write little will soon have to wait. */
     boolean isNearlyFull();
 

@@ -35,6 +35,12 @@ final class Backlog {
     /** Past half the budget, a tablet that holds this fraction of it waits, and leaves the rest to the others. */
     private static final int GREEDY_DIVISOR = 16;
 
+    /**
+     * Past this fraction of the budget, the shard with the most logged rows packs them. A standby holds those rows too, and a heap
+     * that is fuller keeps the collector marking all the time (journal/decisions/shard/packing-in-turns.md).
+     */
+    private static final int EARLY_PACKING_DIVISOR = 4;
+
     /** Shards have this fraction of the memory, on top if need be, whatever another bucket's are stuck with. */
     private static final int RESERVE_DIVISOR = 4;
 
@@ -258,6 +264,12 @@ final class Backlog {
         @Override
         public boolean isShort() {
             return Backlog.this.isShort();
+        }
+
+        @Override
+        public boolean isNextToPack() {
+            var all = leases.stream().mapToLong(lease -> lease.logged).summaryStatistics();
+            return all.getSum() > memory.mostBytes() / EARLY_PACKING_DIVISOR && logged == all.getMax();
         }
 
         @Override

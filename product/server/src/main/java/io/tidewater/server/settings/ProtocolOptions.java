@@ -91,7 +91,7 @@ final class ProtocolOptions {
                             "row-memory",
                             Kind.SIZE,
                             "",
-                            "Memory for rows that are not yet packed. Passes and packing have a further 1.3 times this, and the shards that the node follows as a standby a further half. Unset, a fifth of the heap, and at least 2 GiB on a heap of 6.5 GiB or more."),
+                            "Memory for rows that are not yet packed. Past a quarter of it, shards pack ahead of their interval. Passes and packing have a further 1.3 times this, and the shards that the node follows as a standby a further half. Unset, a fifth of the heap, and at least 2 GiB on a heap of 6.5 GiB or more."),
                     Settings.Builder::memoryBytes),
             tunable(
                     "tablet-backlog",

@@ -3,8 +3,10 @@ package io.tidewater.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -19,18 +21,46 @@ class ShortMemoryTest {
             Story.hasty().memoryBytes(MEMORY_BYTES).packInterval(Duration.ofSeconds(PACK_INTERVAL_SECONDS)), 1);
 
     @Test
-    void belowHalfOfTheMemoryAPackWaitsForItsInterval() {
+    void belowAQuarterOfTheMemoryAPackWaitsForItsInterval() {
         story.write(1);
         story.until(() -> !story.state().packReferences().packs().isEmpty());
         var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
-        story.write(33);
-        assertThat(story.state().packReferences().loggedBytes()).isBetween(MEMORY_BYTES / 3, MEMORY_BYTES / 2);
+        story.write(16);
+        assertThat(story.state().packReferences().loggedBytes()).isBetween(MEMORY_BYTES / 6, MEMORY_BYTES / 4);
 
         story.pass(PACK_INTERVAL_SECONDS * 3 / 4);
         assertThat(packs.hits()).isZero();
 
         story.pass(PACK_INTERVAL_SECONDS / 2);
         assertThat(packs.hits()).isPositive();
+    }
+
+    @Test
+    void shardsThatFillTheMemoryBeforeTheirIntervalPackInTurns() {
+        var busy = new Story(
+                Settings.builder()
+                        .shards(12)
+                        .shardsPerNode(0)
+                        .memoryBytes(16 * MEMORY_BYTES)
+                        .packInterval(Duration.ofSeconds(PACK_INTERVAL_SECONDS)),
+                48);
+        var writers =
+                IntStream.range(0, 96).mapToObj(i -> busy.open("job-" + i)).toList();
+        String node = busy.owner().address();
+        var held = new LongSummaryStatistics();
+
+        for (int second = 0; second < 3 * PACK_INTERVAL_SECONDS; second++) {
+            writers.forEach(writer -> writer.append(2));
+            busy.pass(1);
+            if (second >= 2 * PACK_INTERVAL_SECONDS) {
+                held.accept(busy.cluster.auditors().history().manifests().stream()
+                        .filter(state -> state.claim().address().equals(node))
+                        .mapToLong(state -> state.packReferences().loggedBytes())
+                        .sum());
+            }
+        }
+
+        assertThat(held.getMax()).isLessThan(16 * MEMORY_BYTES * 3 / 8);
     }
 
     @Test

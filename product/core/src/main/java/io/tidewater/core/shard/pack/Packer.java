@@ -156,7 +156,7 @@ public final class Packer {
             return pack();
         }
         if (hasRows
-                ? due || memory.isShort()
+                ? due || memory.isShort() || memory.isNextToPack()
                 : due
                         && (trimming != null
                                 || shardState.rowlessFrom() > snapshotPosition
