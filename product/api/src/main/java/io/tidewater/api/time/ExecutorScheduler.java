@@ -11,12 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Scheduler} with the machine's clocks, on an executor whose one thread comes from {@link #newThread}. */
 public class ExecutorScheduler implements Scheduler, AutoCloseable {
-    final ScheduledExecutorService executor;
+    private final Tasks tasks;
     private final Consumer<Throwable> onUncaught;
     private volatile boolean closed;
 
     // Table ids and writer ids are drawn from it, so two processes must never share a sequence.
     private final RandomGenerator random = new SecureRandom();
+
+    /** What runs the tasks. Once its thread has ended, it drops them. */
+    interface Tasks {
+        void execute(Runnable task);
+
+        Timer schedule(long delayNanos, Runnable task);
+    }
 
     static final class LoopThread extends Thread {
         /** What a {@link WatchedFuture}'s step has thrown during the present task. */
@@ -33,7 +40,11 @@ public class ExecutorScheduler implements Scheduler, AutoCloseable {
      * throws, on the scheduler's thread. Later tasks still run.
      */
     public ExecutorScheduler(ScheduledExecutorService executor, Consumer<Throwable> onUncaught) {
-        this.executor = executor;
+        this(tasksOf(executor), onUncaught);
+    }
+
+    ExecutorScheduler(Tasks tasks, Consumer<Throwable> onUncaught) {
+        this.tasks = tasks;
         this.onUncaught = onUncaught;
     }
 
@@ -46,21 +57,35 @@ public class ExecutorScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        try {
-            executor.execute(guarded(task));
-        } catch (RejectedExecutionException ended) {
-            // Whatever the task would have served has ended with the thread.
-        }
+        tasks.execute(guarded(task));
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        try {
-            var scheduled = executor.schedule(guarded(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
-            return () -> scheduled.cancel(false);
-        } catch (RejectedExecutionException ended) {
-            return () -> {};
-        }
+        return tasks.schedule(TimeUnit.NANOSECONDS.convert(delay), guarded(task));
+    }
+
+    private static Tasks tasksOf(ScheduledExecutorService executor) {
+        return new Tasks() {
+            @Override
+            public void execute(Runnable task) {
+                try {
+                    executor.execute(task);
+                } catch (RejectedExecutionException ended) {
+                    // Whatever the task would have served has ended with the thread.
+                }
+            }
+
+            @Override
+            public Timer schedule(long delayNanos, Runnable task) {
+                try {
+                    var scheduled = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+                    return () -> scheduled.cancel(false);
+                } catch (RejectedExecutionException ended) {
+                    return () -> {};
+                }
+            }
+        };
     }
 
     private Runnable guarded(Runnable task) {

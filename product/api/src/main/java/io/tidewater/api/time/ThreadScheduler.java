@@ -6,19 +6,20 @@ import java.util.function.Consumer;
 
 /** A scheduler on one daemon thread of its own, which ends when it is closed. */
 public final class ThreadScheduler extends ExecutorScheduler {
+    private final TaskLoop loop;
+
     public ThreadScheduler(String threadName, Consumer<Throwable> onUncaught) {
-        super(oneThread(threadName), onUncaught);
+        this(new TaskLoop(threadName), onUncaught);
     }
 
-    private static ScheduledExecutorService oneThread(String name) {
-        var executor = new ScheduledThreadPoolExecutor(1, task -> newThread(task, name));
-        executor.setRemoveOnCancelPolicy(true);
-        return executor;
+    private ThreadScheduler(TaskLoop loop, Consumer<Throwable> onUncaught) {
+        super(loop, onUncaught);
+        this.loop = loop;
     }
 
     @Override
     public void close() {
         super.close();
-        executor.shutdownNow();
+        loop.end();
     }
 }

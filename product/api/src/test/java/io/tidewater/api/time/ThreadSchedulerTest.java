@@ -1,5 +1,7 @@
 package io.tidewater.api.time;
 
+import java.util.stream.IntStream;
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +34,41 @@ class ThreadSchedulerTest {
         }
 
         assertThat(events).containsExactly("failed", "ran");
+    }
+
+    @Test
+    void timersRunInTheOrderOfTheirTimesAndACancelledOneIsLetGo() {
+        List<Integer> ran = new ArrayList<>();
+        try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            var far = new WeakReference<>(loop.schedule(Duration.ofSeconds(Long.MAX_VALUE), () -> ran.add(0)));
+            loop.schedule(Duration.ofMillis(1), () -> ran.add(1));
+            loop.schedule(Duration.ofMillis(2), () -> ran.add(2));
+            loop.sleep(Duration.ofMillis(3)).join();
+            far.get().cancel();
+            while (far.get() != null) {
+                loop.sleep(Duration.ofMillis(1)).join();
+                System.gc();
+            }
+        }
+        assertThat(ran).containsExactly(1, 2);
+    }
+
+    @Test
+    void noTaskFromAnyThreadIsLostOrPassedByALaterOneOfItsThread() {
+        int[] done = new int[4];
+        try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            IntStream.range(0, done.length).parallel().forEach(sender -> {
+                for (int i = 0; i < 5000; i++) {
+                    int number = i;
+                    loop.execute(() -> done[sender] += done[sender] == number ? 1 : 0);
+                    if (i % 7 == 0) {
+                        loop.sleep(Duration.ZERO).join();
+                    }
+                }
+            });
+            loop.sleep(Duration.ZERO).join();
+        }
+        assertThat(done).containsOnly(5000);
     }
 
     @ParameterizedTest
