@@ -354,6 +354,7 @@ final class TestTable {
     }
 
     StockReader stock() {
+        ManifestReaders.assertAgreeOn(this);
         return new StockReader(store, base.metadataKey(), served());
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.lake.iceberg;
 
+import java.util.NoSuchElementException;
+import java.util.Iterator;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.ByteArrayOutputStream;
@@ -36,22 +38,61 @@ public final class AvroFiles {
     private AvroFiles() {}
 
     static <T> List<T> read(byte[] file, Function<GenericRecord, T> convert) {
-        BinaryDecoder in = DecoderFactory.get().binaryDecoder(file, null);
+        var rows = new ArrayList<T>();
+        rowsOf(file).forEachRemaining(row -> rows.add(convert.apply(row)));
+        return rows;
+    }
+
+    /** Parses each row only when it is asked for. */
+    static Iterator<GenericRecord> rowsOf(byte[] file) {
         try {
-            DatumReader<GenericRecord> reader = readHeader(in);
-            in.skipFixed(DataFileConstants.SYNC_SIZE);
-            var rows = new ArrayList<T>();
-            while (!in.isEnd()) {
-                long count = in.readLong();
-                in.readLong(); // The block's length.
-                for (long i = 0; i < count; i++) {
-                    rows.add(convert.apply(reader.read(null, in)));
-                }
-                in.skipFixed(DataFileConstants.SYNC_SIZE);
-            }
-            return rows;
+            return new Rows(DecoderFactory.get().binaryDecoder(file, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class Rows implements Iterator<GenericRecord> {
+        private final BinaryDecoder in;
+        private final DatumReader<GenericRecord> reader;
+        private long leftInBlock;
+
+        Rows(BinaryDecoder in) throws IOException {
+            this.in = in;
+            this.reader = readHeader(in);
+            findBlock();
+        }
+
+        @Override
+        public boolean hasNext() {
+            return leftInBlock > 0;
+        }
+
+        @Override
+        public GenericRecord next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            try {
+                GenericRecord row = reader.read(null, in);
+                leftInBlock--;
+                findBlock();
+                return row;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        /** A marker follows the header and each block. */
+        private void findBlock() throws IOException {
+            while (leftInBlock == 0) {
+                in.skipFixed(DataFileConstants.SYNC_SIZE);
+                if (in.isEnd()) {
+                    return;
+                }
+                leftInBlock = in.readLong();
+                in.readLong(); // The block's length.
+            }
         }
     }
 

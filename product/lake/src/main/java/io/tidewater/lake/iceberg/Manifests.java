@@ -31,9 +31,6 @@ import org.apache.iceberg.StructLike;
 
 /** Manifest files, written into memory and read from the store. */
 public final class Manifests {
-    private static final StructLike NO_PARTITION =
-            new PartitionData(PartitionSpec.unpartitioned().partitionType());
-
     private final LakeStore store;
 
     /** Each lasts as long as {@link PartitionSpecs} keeps its spec. */
@@ -145,31 +142,20 @@ public final class Manifests {
         return store.fetchAll(keys).thenApply(contents -> new Fetched(manifests, contents, specs));
     }
 
-    /** The reader is over memory, so it needs no closing. */
+    /** The manifest's live files. */
     public static Entries parse(Manifest manifest, byte[] bytes, TableSpecs specs) {
+        return new ManifestReader(manifest, specs.byId(manifest.partitionSpecId()).partitionType()).files(bytes);
+    }
+
+    /** The same as Iceberg's own reader finds them, for an audit. That reader is over memory, so it needs no closing. */
+    public static Entries parseAsIceberg(Manifest manifest, byte[] bytes, TableSpecs specs) {
         int specId = manifest.partitionSpecId();
         var own = Map.of(specId, specs.byId(specId));
         return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), own).iterator();
     }
 
-    /** The same files with only their locations, sizes, row counts and sequence numbers, without setting up Iceberg's reader. */
+    /** The same files with only their locations, sizes, row counts and sequence numbers. */
     public static Entries parseLocations(Manifest manifest, byte[] bytes) {
-        return () -> AvroFiles.read(bytes, entry -> locate(manifest, entry)).stream()
-                .flatMap(Optional::stream)
-                .iterator();
-    }
-
-    private static Optional<DataFile> locate(Manifest manifest, GenericRecord entry) {
-        var file = (GenericRecord) entry.get("data_file");
-        return (int) entry.get("status") == Status.DELETED.code
-                ? Optional.empty()
-                : Optional.of(new MergedFile(
-                        0,
-                        file.get("file_path").toString(),
-                        NO_PARTITION,
-                        (long) file.get("file_size_in_bytes"),
-                        List.of(),
-                        new Metrics((long) file.get("record_count"), null, null, null, null),
-                        Objects.requireNonNullElse((Long) entry.get("sequence_number"), manifest.sequenceNumber())));
+        return new ManifestReader(manifest, null).files(bytes);
     }
 }

@@ -14,17 +14,29 @@ import org.jspecify.annotations.Nullable;
  * A data file or a delete file as a manifest would list it. Iceberg's own builder derives and prints an Avro schema of the partition for
  * every file, which takes longer than the rest of a commit.
  *
- * @param dataSequenceNumber absent until a version holds it
+ * @param dataSequenceNumber absent until a version holds it, as is {@code fileSequenceNumber}
  */
 record MergedFile(
         int specId,
         String path,
         StructLike partition,
         long fileSizeInBytes,
-        List<Long> splitOffsets,
+        @Nullable List<Long> splitOffsets,
         Metrics metrics,
-        @Nullable Long dataSequenceNumber)
+        @Nullable Long dataSequenceNumber,
+        @Nullable Long fileSequenceNumber)
         implements DataFile {
+    MergedFile(
+            int specId,
+            String path,
+            StructLike partition,
+            long fileSizeInBytes,
+            List<Long> splitOffsets,
+            Metrics metrics,
+            @Nullable Long sequenceNumber) {
+        this(specId, path, partition, fileSizeInBytes, splitOffsets, metrics, sequenceNumber, null);
+    }
+
     @Override
     public @Nullable Long pos() {
         return null;
@@ -94,6 +106,7 @@ record MergedFile(
                 fileSizeInBytes,
                 splitOffsets,
                 new Metrics(recordCount(), null, null, null, null),
-                dataSequenceNumber);
+                dataSequenceNumber,
+                fileSequenceNumber);
     }
 }
