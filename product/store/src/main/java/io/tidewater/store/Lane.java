@@ -18,8 +18,11 @@ final class Lane {
     /** A third of what S3 takes in one round trip. A refusal costs a connection, so it is better to find the rest. */
     static final double FIRST = 64;
 
-    /** More would mean that the node or its link is the limit, and each new connection's handshake makes that worse. */
-    private static final int ENOUGH_FOR_A_NODE = 512;
+    /**
+     * As many as a node keeps connections ready for. Busy cores make each request hold its place longer, so a burst needs more than the
+     * store's round trip alone would. Beyond these, each new connection's handshake would only make the cores busier.
+     */
+    private static final int ENOUGH_FOR_A_NODE = 768;
 
     static final double NARROWEST = 2;
     private static final double GROWTH_AT_LIMIT = 0.05;

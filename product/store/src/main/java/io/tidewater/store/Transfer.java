@@ -1,5 +1,6 @@
 package io.tidewater.store;
 
+import java.util.concurrent.CancellationException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +19,19 @@ public final class Transfer<T> extends CompletableFuture<T> {
 
     public Transfer(Progress progress) {
         this.progress = progress;
+    }
+
+    /** Every hedge cancels one attempt, and nobody reads where. So this spares the stack trace. */
+    @Override
+    public boolean cancel(boolean mayInterrupt) {
+        return (!isDone() && completeExceptionally(new Abandoned())) || isCancelled();
+    }
+
+    private static final class Abandoned extends CancellationException {
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
     }
 
     public Progress progress() {

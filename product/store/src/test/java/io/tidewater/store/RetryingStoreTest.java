@@ -198,7 +198,7 @@ class RetryingStoreTest {
 
         long done = uploads.stream().filter(CompletableFuture::isDone).count();
         assertThat(done).isBetween(10_000L, 19_000L);
-        assertThat(striped.counts().put() - done).isBetween(500L, 600L);
+        assertThat(striped.counts().put() - done).isBetween(756L, 856L);
     }
 
     @Test

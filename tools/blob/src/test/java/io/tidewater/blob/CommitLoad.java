@@ -56,10 +56,10 @@ final class CommitLoad {
     static void main(String[] arguments) {
         var load = new CommitLoad(arguments[0]);
         byte[] file = Fixtures.randomBytes(Integer.parseInt(arguments[1]));
-        byte[] logObject = Fixtures.randomBytes(30_000);
+        byte[] logObject = Fixtures.randomBytes(400_000);
         for (int round = 0; round < ROUNDS; round++) {
             load.burst("checkpoint", CHECKPOINTS, Integer.parseInt(arguments[2]), i -> load.checkpoint(i, file));
-            load.burst("log write", 100, 200, i -> load.logWrite(i, logObject));
+            load.burst("log write", 64, 64, i -> load.logWrite(i, logObject));
         }
     }
 

@@ -28,6 +28,10 @@ public record ShardStriping(boolean childrenApart) implements Striping {
 
     @Override
     public int stripeOf(String key, int first) {
+        int ofTable = TableFolders.bucketInUsualKey(key);
+        if (ofTable >= 0) {
+            return ofTable;
+        }
         Matcher numbered = NUMBERED.matcher(key);
         if (numbered.lookingAt()) {
             return Integer.parseInt(numbered.group(1));

@@ -42,6 +42,13 @@ public record TableFolders(String stem) {
                 .orElse(table);
     }
 
+    /** The one digit that names a key's bucket, or -1 for any other key. A checkpoint asks a dozen times, so this uses no pattern. */
+    static int bucketInUsualKey(String key) {
+        return key.startsWith(ALL) && key.startsWith("-", STEM_LENGTH - 1) && key.startsWith("/", STEM_LENGTH + 1)
+                ? Character.digit(key.charAt(STEM_LENGTH), 10)
+                : -1;
+    }
+
     /** The folders that this garbage stands for, if it is a stem and not a key. */
     public static Optional<TableFolders> named(String garbage) {
         return garbage.length() == STEM_LENGTH && garbage.startsWith(ALL)

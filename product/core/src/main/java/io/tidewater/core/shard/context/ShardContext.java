@@ -204,11 +204,17 @@ public final class ShardContext {
 
     /** Stores the objects, and releases each one's body as its upload ends. */
     public CompletableFuture<Void> upload(List<Lake.Upload> objects, Due due) {
-        return resume(Futures.allOf(objects.stream()
-                .map(object -> env.store()
-                        .upload(object.key(), object.body(), due)
-                        .whenComplete((_, _) -> object.body().release()))
-                .toArray(CompletableFuture[]::new)));
+        return resume(uploadElsewhere(objects, due));
+    }
+
+    /** The same, but the result completes on the store's thread. Both may be called from any thread. */
+    public CompletableFuture<Void> uploadElsewhere(List<Lake.Upload> objects, Due due) {
+        var uploads = new CompletableFuture<?>[objects.size()];
+        for (int i = 0; i < uploads.length; i++) {
+            Lake.Upload object = objects.get(i);
+            uploads[i] = env.store().upload(object.key(), object.body(), due).whenComplete((_, _) -> object.body().release());
+        }
+        return Futures.allOf(uploads);
     }
 
     /** A log whose bucket is lost tries for ever. */

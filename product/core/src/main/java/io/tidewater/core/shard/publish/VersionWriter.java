@@ -88,10 +88,13 @@ final class VersionWriter {
                 uploadId.keyPrefix(),
                 context.commitTimeMillis(),
                 objects -> context.upload(objects, step.due()));
-        return context.resume(built).thenCompose(version -> {
+        // The thread that built the version starts its uploads, so that they do not wait for a turn on the loop.
+        CompletableFuture<Lake.Version> stored = built.thenCompose(
+                version -> context.uploadElsewhere(version.uploads(), step.due()).thenApply(_ -> version));
+        return context.resume(stored).thenApply(version -> {
             var uploads = new ArrayList<>(step.otherUploads());
             uploads.add(uploadId.number());
-            var record = new LogRecord.Published(
+            return new LogRecord.Published(
                     home.ref(),
                     parent.metadataKey(),
                     SavedBase.of(version.base()),
@@ -106,7 +109,6 @@ final class VersionWriter {
                     step.change() instanceof TableChange.Remove remove
                             ? new LogRecord.Removed(remove.cut(), version.removedRows())
                             : null);
-            return context.upload(version.uploads(), step.due()).thenApply(_ -> record);
         });
     }
 
