@@ -1,7 +1,7 @@
 package io.tidewater.store;
 
-import java.util.concurrent.CancellationException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /** The reply of a {@link Bucket} that can tell how its request is getting on, so that slow is not taken for lost. */

@@ -1,7 +1,7 @@
 package io.tidewater.api.time;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -101,7 +101,8 @@ final class TaskLoop implements ExecutorScheduler.Tasks {
             sortArrivals();
             Task timer = timers.isEmpty() ? null : timers.first();
             Task next = ready.peek();
-            long wait = timer == null ? LONGEST_NANOS : timer.dueNanos - (next == null ? System.nanoTime() : next.dueNanos);
+            long wait =
+                    timer == null ? LONGEST_NANOS : timer.dueNanos - (next == null ? System.nanoTime() : next.dueNanos);
             if (wait > 0 && next == null) {
                 sleep(wait);
             } else {

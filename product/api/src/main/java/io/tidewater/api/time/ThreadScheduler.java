@@ -1,7 +1,5 @@
 package io.tidewater.api.time;
 
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
 
 /** A scheduler on one daemon thread of its own, which ends when it is closed. */

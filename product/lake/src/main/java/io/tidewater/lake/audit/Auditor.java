@@ -172,7 +172,8 @@ public final class Auditor {
             noteDeletes(manifest, DeleteEntry.allIn(content));
             return;
         }
-        List<DataFile> listed = Manifests.parseAsIceberg(manifest, content, specs).withoutStatistics();
+        List<DataFile> listed =
+                Manifests.parseAsIceberg(manifest, content, specs).withoutStatistics();
         if (listed.size() != manifest.files() || Amount.of(listed).rows() != manifest.rows()) {
             problems.add(manifest.path() + " does not hold the files and rows that its manifest list says");
         }

@@ -6,7 +6,6 @@ import io.tidewater.api.rows.Iterators;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
-import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.object.RawBytes;
@@ -15,8 +14,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -24,10 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.Metrics;
-import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.StructLike;
 
 /** Manifest files, written into memory and read from the store. */
 public final class Manifests {
@@ -144,7 +138,9 @@ public final class Manifests {
 
     /** The manifest's live files. */
     public static Entries parse(Manifest manifest, byte[] bytes, TableSpecs specs) {
-        return new ManifestReader(manifest, specs.byId(manifest.partitionSpecId()).partitionType()).files(bytes);
+        return new ManifestReader(
+                        manifest, specs.byId(manifest.partitionSpecId()).partitionType())
+                .files(bytes);
     }
 
     /** The same as Iceberg's own reader finds them, for an audit. That reader is over memory, so it needs no closing. */

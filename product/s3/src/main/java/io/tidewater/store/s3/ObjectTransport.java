@@ -73,8 +73,8 @@ final class ObjectTransport implements AutoCloseable {
 
     private static final int WARM_FOR_PROMPT = 24;
 
-    /** One loop encrypts and sends about a gigabyte a second. More of them would each wake for fewer requests. */
-    private static final int CORES_A_BULK_LOOP = 4;
+    /** Fewer loops would take less CPU, but on busy cores a thread gets only its share, and a lone one falls behind a burst. */
+    private static final int CORES_A_BULK_LOOP = 2;
 
     /** Long enough for a lost SYN to be sent again. */
     private static final int CONNECT_MILLIS = 2500;
@@ -84,8 +84,7 @@ final class ObjectTransport implements AutoCloseable {
             (ThreadFactory) task -> ExecutorScheduler.newThread(
                     () -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"),
             io());
-    private final int bulkCount =
-            Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_BULK_LOOP), 1, 8);
+    private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_A_BULK_LOOP, 1, 8);
     private final EventLoopGroup bulkLoops =
             new MultiThreadIoEventLoopGroup(bulkCount, new DefaultThreadFactory("store-bulk", true), io()) {
                 @Override

@@ -212,7 +212,9 @@ public final class ShardContext {
         var uploads = new CompletableFuture<?>[objects.size()];
         for (int i = 0; i < uploads.length; i++) {
             Lake.Upload object = objects.get(i);
-            uploads[i] = env.store().upload(object.key(), object.body(), due).whenComplete((_, _) -> object.body().release());
+            uploads[i] = env.store()
+                    .upload(object.key(), object.body(), due)
+                    .whenComplete((_, _) -> object.body().release());
         }
         return Futures.allOf(uploads);
     }

@@ -89,8 +89,8 @@ final class VersionWriter {
                 context.commitTimeMillis(),
                 objects -> context.upload(objects, step.due()));
         // The thread that built the version starts its uploads, so that they do not wait for a turn on the loop.
-        CompletableFuture<Lake.Version> stored = built.thenCompose(
-                version -> context.uploadElsewhere(version.uploads(), step.due()).thenApply(_ -> version));
+        CompletableFuture<Lake.Version> stored = built.thenCompose(version ->
+                context.uploadElsewhere(version.uploads(), step.due()).thenApply(_ -> version));
         return context.resume(stored).thenApply(version -> {
             var uploads = new ArrayList<>(step.otherUploads());
             uploads.add(uploadId.number());
