@@ -1,6 +1,5 @@
 package io.tidewater.core.shard.state;
 
-import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
@@ -17,8 +16,6 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.RepairFences;
 import io.tidewater.core.format.record.SavedNamespace;
-import io.tidewater.core.format.record.StagedBatch;
-import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.format.record.StreamLabel;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.InheritedPacks;
@@ -35,14 +32,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state that a shard's log gives. {@link #apply} is the only way to change it, reads no clock, and is the same for
- * the owner and for a replay (rule R1). One thread at a time may use it.
+ * the owner and for a replay (rule R1). It applies the records that concern the whole shard or make and remove tablets, and leaves the
+ * others to {@link TabletRecords}. One thread at a time may use it.
  */
 public final class ShardState implements LogState {
     /** A tombstone stops a late copy of a creation. The owner moves older ones to the store. */
@@ -84,6 +81,7 @@ public final class ShardState implements LogState {
     private final Garbage garbage;
     private final PackReferences packReferences;
     private final UploadLedger ledger;
+    private final TabletRecords tabletRecords;
     private final List<Tablet> lastChanged = new ArrayList<>();
     private final List<Tablet> lastGrown = new ArrayList<>();
     private Chain chain;
@@ -92,7 +90,6 @@ public final class ShardState implements LogState {
     private long writtenAtMillis;
     private long rowlessFrom;
     private @Nullable Long promisedUntilMillis;
-    private long rowsAdded;
     private LogRecord.@Nullable Claim claim;
     private boolean split;
 
@@ -122,6 +119,7 @@ public final class ShardState implements LogState {
         garbage = new Garbage(saved.garbagePacks(), saved.garbageFiles());
         ledger = new UploadLedger(saved.uploads());
         packReferences = new PackReferences(shard, garbage);
+        tabletRecords = new TabletRecords(this, schemas);
         saved.packs().forEach(packReferences::add);
         saved.tablets().forEach(tablet -> add(Tablet.restore(tablet, saved.schemas(), packReferences)));
         saved.packs().forEach(packReferences::dropIfUnused);
@@ -180,6 +178,7 @@ public final class ShardState implements LogState {
             return List.of(Outcome.DONE);
         }
 
+        tabletRecords.begin(object);
         var outcomes = new ArrayList<Outcome>(object.records().size());
         if (object.records() instanceof FlatRecords flat) {
             applyFlat(flat, outcomes);
@@ -222,7 +221,7 @@ public final class ShardState implements LogState {
         (onlyGrows(head, tablet) ? lastGrown : lastChanged).add(tablet);
         rowlessFrom = Math.max(rowlessFrom, rowlessAfter(head));
         long before = tablet.streams().sizeBytes();
-        Outcome outcome = append(head, batch, tablet);
+        Outcome outcome = tabletRecords.append(head, batch, tablet);
         writerBytes += tablet.streams().sizeBytes() - before;
         return outcome;
     }
@@ -256,7 +255,7 @@ public final class ShardState implements LogState {
                 }
                 (onlyGrows(record, tablet) ? lastGrown : lastChanged).add(tablet);
                 long before = tablet.writerBytes();
-                Outcome outcome = apply(ofTablet, tablet);
+                Outcome outcome = tabletRecords.apply(ofTablet, tablet);
                 writerBytes += tablet.writerBytes() - before;
                 return outcome;
             }
@@ -283,214 +282,6 @@ public final class ShardState implements LogState {
             case LogRecord.Ruled ruled -> rule(ruled.namespace());
             case LogRecord.Released released -> release(released.ancestor());
             case LogRecord.Quota next -> quota = next.bytes();
-        }
-        return Outcome.DONE;
-    }
-
-    private Outcome apply(LogRecord.OfTablet record, Tablet tablet) {
-        Outcome shut = UnfinishedRestores.refusalFor(record, tablet.definition());
-        if (shut != null) {
-            return shut;
-        }
-        switch (record) {
-            case LogRecord.Append append -> {
-                return append(append, ByteBuffer.wrap(append.batch()), tablet);
-            }
-            case LogRecord.Uploaded uploaded -> {
-                return append(uploaded.append(), uploaded.batchBytes(), tablet, () -> {
-                    ledger.commit(uploaded.upload());
-                    packReferences.add(new Snapshot.Pack(uploaded.key(), uploaded.sizeBytes()));
-                    tablet.generations().add(uploaded, writtenAtMillis);
-                });
-            }
-            case LogRecord.Open open -> {
-                int proper =
-                        HashSpace.tabletOf(open.stream(), tablet.definition().tablets());
-                return proper == tablet.index()
-                        ? tablet.streams().open(open, writtenAtMillis, quotaBytes())
-                        : new Outcome.Refused(
-                                ErrorCode.BAD_REQUEST,
-                                "stream \"" + open.stream() + "\" belongs to tablet " + proper + ", not "
-                                        + tablet.index());
-            }
-            case LogRecord.Delete delete -> {
-                return tablet.streams().delete(delete, writtenAtMillis);
-            }
-            case LogRecord.Hold hold -> {
-                return tablet.transactions()
-                        .hold(hold, quotaBytes())
-                        .orElseGet(() -> new Outcome.Held(
-                                tablet.transactions().named(hold.name()).state(), tablet.definition()));
-            }
-            case LogRecord.Adopted adopted -> {
-                return adopt(adopted, tablet);
-            }
-            case LogRecord.Forget forget -> {
-                return tablet.transactions().forget(forget);
-            }
-            case LogRecord.Reserve reserve -> {
-                return JobRecords.reserve(reserve, tablet, quotaBytes());
-            }
-            case LogRecord.Decide decide -> {
-                return JobRecords.decide(decide, tablet, quotaBytes(), writtenAtMillis);
-            }
-            case LogRecord.ForgetKeys forget -> tablet.keys().forgetThrough(forget.throughMillis());
-            case LogRecord.Staged staged -> {
-                return stage(staged, tablet);
-            }
-            case LogRecord.Unstaged unstaged -> {
-                if (tablet.staged().remove(unstaged.batch())) {
-                    garbage.addFile(unstaged.batch().listKey());
-                    unstaged.files().forEach(garbage::addFile);
-                }
-            }
-            case LogRecord.Seal _ -> {
-                tablet.generations().seal();
-                return new Outcome.Sealed(
-                        tablet.definition().id(),
-                        tablet.definition().tablets(),
-                        tablet.generations().sealedThrough());
-            }
-            case LogRecord.MakeCut cut -> tablet.cut(cut, writtenAtMillis);
-            case LogRecord.Placed placed -> tablet.place(placed);
-            case LogRecord.Merged merged -> {
-                if (merged.merge().to()
-                        > tablet.cuts().lastBeside(merged.merge().from())) {
-                    return outOfTurn("a merge across a cut", tablet);
-                }
-                if (!tablet.generations().merge(merged.merge().restore())) {
-                    return outOfTurn("a merge", tablet);
-                }
-                ledger.commit(merged.upload());
-            }
-            case LogRecord.Published published -> {
-                StagedCommit commit = published.commit();
-                Outcome obstacle = commit == null ? null : refusalFor(commit, tablet);
-                if (obstacle != null) {
-                    return obstacle;
-                }
-                if (!tablet.publish(published, schemas)) {
-                    return outOfTurn("a version", tablet);
-                }
-                if (commit != null) {
-                    tablet.transactions().take(CommitAttempt.of(commit), commit.rows(), writtenAtMillis);
-                    for (StagedBatch batch : commit.batches()) {
-                        tablet.staged().commit(batch, writtenAtMillis, quotaBytes());
-                        garbage.addFile(batch.listKey());
-                    }
-                }
-                published.uploads().forEach(ledger::commit);
-                published.obsolete().forEach(garbage::addFile);
-            }
-            case LogRecord.Retired retired -> tablet.generations().retire(retired.through());
-            case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
-            case LogRecord.Drop _ -> {
-                tablet.drop();
-                names.remove(tablet.ref().table());
-            }
-        }
-        return Outcome.DONE;
-    }
-
-    /** The version of a repeat is refused too, since an earlier one has its rows. */
-    private @Nullable Outcome refusalFor(StagedCommit commit, Tablet home) {
-        if (!commit.batches().stream().allMatch(home.staged()::has)) {
-            return new Outcome.Refused(ErrorCode.BUSY, "a part of " + home + " was committed or removed meanwhile");
-        }
-        return home.transactions()
-                .refusalFor(CommitAttempt.of(commit), quotaBytes(), home.formerSchemas())
-                .map(outcome -> outcome instanceof Outcome.Refused ? outcome : outOfTurn("a commit", home))
-                .orElse(null);
-    }
-
-    /** A second copy's upload is not committed, so its files are orphans. */
-    private Outcome stage(LogRecord.Staged staged, Tablet home) {
-        Optional<Outcome> settled = home.staged().settled(staged.batch(), home.formerSchemas());
-        if (settled.isPresent()) {
-            return settled.get();
-        }
-        if (home.staged().sizeBytes() >= quotaBytes()) {
-            return new Outcome.Refused(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the node of " + home
-                            + " has no room to remember more staged parts. Commit some, drop tables or add nodes");
-        }
-        home.staged().add(staged.batch());
-        active.count(home, staged.batch().rows(), staged.batchBytes(), writtenAtMillis);
-        ledger.commit(staged.upload());
-        return Outcome.DONE;
-    }
-
-    private Outcome commit(LogRecord.Append small, int bytes, Tablet home, Runnable addRows) {
-        var attempt = CommitAttempt.of(small);
-        return home.transactions()
-                .refusalFor(attempt, quotaBytes(), home.formerSchemas())
-                .or(() -> home.formerSchemas().refusalFor(small.schemaId()).filter(_ -> small.rows() > 0))
-                .orElseGet(() -> {
-                    home.transactions().take(attempt, small.rows(), writtenAtMillis);
-                    return store(small, bytes, home, addRows);
-                });
-    }
-
-    private Outcome append(LogRecord.Append append, ByteBuffer batch, Tablet tablet) {
-        return append(
-                append,
-                batch.remaining(),
-                tablet,
-                () -> tablet.generations().add(append, batch, position, writtenAtMillis));
-    }
-
-    private Outcome append(LogRecord.Append append, int bytes, Tablet tablet, Runnable addRows) {
-        if (append.commit()) {
-            return commit(append, bytes, tablet, addRows);
-        }
-        if (append.posted()) {
-            return tablet.keys()
-                    .take(append, tablet, quotaBytes())
-                    .orElseGet(() -> store(append, bytes, tablet, addRows));
-        }
-        return switch (tablet.streams().append(append, quotaBytes(), tablet.formerSchemas(), recent)) {
-            case Streams.Refused refused -> refused.failure();
-            case Streams.Duplicate duplicate -> new Outcome.Done(duplicate.unverified());
-            case Streams.Fresh _ -> store(append, bytes, tablet, addRows);
-        };
-    }
-
-    private Outcome adopt(LogRecord.Adopted writers, Tablet tablet) {
-        if (writers.streams().stream()
-                .anyMatch(stream ->
-                        HashSpace.tabletOf(stream.name(), tablet.definition().tablets()) != tablet.index())) {
-            return new Outcome.Refused(ErrorCode.BAD_REQUEST, "one of those streams does not belong to " + tablet);
-        }
-        if (!writers.streams().stream().allMatch(tablet.streams()::mayAdopt)
-                || !writers.transactions().stream().allMatch(tablet.transactions()::mayAdopt)) {
-            return new Outcome.Refused(
-                    ErrorCode.STREAM_FENCED,
-                    "a stream or a transaction of " + tablet.ref().table()
-                            + " is in use, or further on than the source's. Stop its writers, drop the table, and restore it again");
-        }
-        if (tablet.writerBytes() >= quotaBytes()) {
-            return new Outcome.Refused(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the node of " + tablet + " has no room for more streams. Drop tables or add nodes");
-        }
-        writers.streams().forEach(tablet.streams()::adopt);
-        writers.transactions().forEach(tablet.transactions()::adopt);
-        writers.keys().forEach(tablet.keys()::addIfNew);
-        if (writers.committed() != null) {
-            writers.committed()
-                    .forEach(batch -> tablet.staged()
-                            .remember(new SavedTablet.CommittedBatch(
-                                    batch.place(), batch.hash(), writtenAtMillis, null)));
-        }
-        return Outcome.DONE;
-    }
-
-    private Outcome store(LogRecord.Append append, int bytes, Tablet tablet, Runnable addRows) {
-        if (append.rows() > 0) {
-            addRows.run();
-            rowsAdded += append.rows();
-            active.count(tablet, append.rows(), bytes, writtenAtMillis);
         }
         return Outcome.DONE;
     }
@@ -650,10 +441,6 @@ public final class ShardState implements LogState {
         }
     }
 
-    private static Outcome outOfTurn(String what, Tablet tablet) {
-        return new Outcome.Refused(ErrorCode.INTERNAL, what + " of " + tablet + " does not follow from the last one");
-    }
-
     public static Outcome.Refused wasDropped(TableDefinition table) {
         return new Outcome.Refused(
                 ErrorCode.NO_SUCH_TABLE,
@@ -795,7 +582,7 @@ public final class ShardState implements LogState {
 
     /** The rows that appends have added since this was read from its snapshot. A repeat adds none. */
     public long rowsAdded() {
-        return rowsAdded;
+        return tabletRecords.rowsAdded();
     }
 
     @Override
