@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 public final class BlockingBucket {
     private static final int ATTEMPTS = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** A node's start waits for hundreds of reads, so it would often meet one of the store's rare stalls. */
+    private static final Executor WHEN_LATE = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final Bucket bucket;
 
@@ -43,7 +47,7 @@ public final class BlockingBucket {
     public Optional<byte[]> get(String key) {
         return ask(
                 "read it, which needs s3:GetObject, and s3:ListBucket to learn that a key is missing",
-                () -> bucket.get(key));
+                hedged(() -> bucket.get(key)));
     }
 
     /** After a failure it looks before it writes again, since some stores take only one write a second to a key. */
@@ -83,7 +87,7 @@ public final class BlockingBucket {
     private Stream<Bucket.Page> pagesOf(String prefix, String startAfter) {
         String aim = "list it, which needs s3:ListBucket";
         return Stream.iterate(
-                ask(aim, () -> bucket.list(prefix, startAfter)),
+                ask(aim, hedged(() -> bucket.list(prefix, startAfter))),
                 Objects::nonNull,
                 page -> page.next() == null ? null : ask(aim, page.next()));
     }
@@ -100,6 +104,23 @@ public final class BlockingBucket {
     /** Whether a check failed only because its bucket was down. */
     public static boolean isOutage(TidewaterException failure) {
         return failure.code() == ErrorCode.UNAVAILABLE && !(failure.getCause() instanceof RefusedException);
+    }
+
+    /** The same read, which is sent a second time if it is late. The second copy counts only if it succeeds. */
+    private static <T> Supplier<CompletableFuture<T>> hedged(Supplier<CompletableFuture<T>> read) {
+        return () -> {
+            CompletableFuture<T> first = read.get();
+            CompletableFuture<T> reply = first.copy();
+            reply.whenComplete((_, _) -> first.cancel(true));
+            WHEN_LATE.execute(() -> {
+                if (!reply.isDone()) {
+                    CompletableFuture<T> second = read.get();
+                    second.thenAccept(reply::complete);
+                    reply.whenComplete((_, _) -> second.cancel(true));
+                }
+            });
+            return reply;
+        };
     }
 
     private <T> T ask(String aim, Supplier<CompletableFuture<T>> request) {
