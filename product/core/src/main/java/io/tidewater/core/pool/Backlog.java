@@ -71,6 +71,7 @@ final class Backlog {
 
     private final Scheduler loop;
     private final Supplier<WorkerPool> workers;
+    private final CatchUp catchUp;
     private final RecentUsage recentUsage;
     private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
@@ -93,7 +94,8 @@ final class Backlog {
     private boolean lookDue;
     private volatile boolean wanted;
 
-    Backlog(Settings settings, MemoryPool memory, ObjectStore store, Scheduler loop, Supplier<WorkerPool> workers) {
+    Backlog(Settings settings, MemoryPool memory, ObjectStore store, Scheduler loop, Supplier<WorkerPool> workers, CatchUp catchUp) {
+        this.catchUp = catchUp;
         this.workers = workers;
         this.loop = loop;
         this.floodedUntilNanos = loop.nanoTime();
@@ -151,8 +153,10 @@ final class Backlog {
             }
         }
         wanted = isNearlyFull() || loop.nanoTime() - mostWaitUntilNanos < 0;
-        // While workers have a queue they have packs to make, so the pause leaves no core idle.
+        // While workers have a queue they have packs to make, so the pause leaves no core idle. What writers had waiting
+        // during a takeover is no flood, and does not pause.
         boolean rivalled = isFlooded()
+                && !catchUp.isOn()
                 && !wanted
                 && workers.get().hasCheckpoints()
                 && workers.get().isBehind();
@@ -303,7 +307,8 @@ final class Backlog {
             if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(writer, waitingBytes) > GREED_OF_A_FLOOD) {
                 return true;
             }
-            if (!isShort()) {
+            // After a takeover, every table's first turn goes before any table's backlog.
+            if (!isShort() || (catchUp.isOn() && !recentUsage.knows(writer))) {
                 return false;
             }
             view();

@@ -29,7 +29,7 @@ public final class Pools {
         this.memory = memory;
         catchUp = new CatchUp(env.loop()::nanoTime, new Timing(settings.failureTimeout()));
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
-        backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), this::workers);
+        backlog = new Backlog(settings, memory.pool(MemoryUse.ROWS), env.store(), env.loop(), this::workers, catchUp);
         state = new StateBudget(memory.pool(MemoryUse.STATE));
         decoding = new DecodeQueue(env.loop(), settings.memoryBytes() / 4);
         workers = new WorkerPool(
