@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 
 /**
  * How a node with {@link Hardware} lets connections in, after the server's {@code Connections} and {@code HandshakeQueue}. Each
- * costs a handshake. At the limit a client's displaces the one that has been idle longest, or else is closed itself.
+ * costs a handshake, and peers' go first. At the limit a client's displaces the one that has been idle longest, or else is closed itself.
  */
 final class Door {
     private static final int MOST_OVER_LIMIT = 6;
@@ -23,6 +23,7 @@ final class Door {
     private final Executor signers;
     private final Queue<Connection> unaccepted = new ArrayDeque<>();
     private final Deque<Handshake> handshakes = new ArrayDeque<>();
+    private final Queue<Connection> ofPeers = new ArrayDeque<>();
     private final Set<Connection> accepted = new HashSet<>();
     private final SequencedSet<Connection> greeted = new LinkedHashSet<>();
 
@@ -93,15 +94,23 @@ final class Door {
     }
 
     private void shakeHands(Connection connection) {
-        handshakes.add(new Handshake(connection, world.nowNanos()));
+        if (connection.isFromClient()) {
+            handshakes.add(new Handshake(connection, world.nowNanos()));
+        } else {
+            ofPeers.add(connection);
+        }
         signers.execute(() -> {
-            boolean isLong = world.nowNanos() - handshakes.getFirst().sinceNanos > LONG_WAIT.toNanos();
-            Connection next = (isLong ? handshakes.removeLast() : handshakes.removeFirst()).connection;
+            Connection next = ofPeers.isEmpty() ? nextClient() : ofPeers.remove();
             // Nothing is signed for a client that has gone.
             if (!next.isFromClient() || accepted.contains(next)) {
                 world.spend(next.isFromClient() ? Cost.HANDSHAKE : Cost.PEER_HANDSHAKE, 1);
             }
             next.greet();
         });
+    }
+
+    private Connection nextClient() {
+        boolean isLong = world.nowNanos() - handshakes.getFirst().sinceNanos > LONG_WAIT.toNanos();
+        return (isLong ? handshakes.removeLast() : handshakes.removeFirst()).connection;
     }
 }
