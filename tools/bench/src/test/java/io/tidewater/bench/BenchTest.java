@@ -125,6 +125,25 @@ class BenchTest {
                 .contains("cannot keep up while others can");
     }
 
+    /** A small form of {@code workloads/roll.json}. The cluster has enough tablets for the restarted node to warm up first. */
+    @Test
+    void aRestartedNodeWarmsUpBeforeItJoinsAndEveryCheckpointEnds() throws IOException {
+        Path workload = write("""
+                'duration_s': 20, 'nodes': 2, 'rows_per_s': 200,
+                'checkpoints': [{'at_s': 1, 'every_s': 2, 'count': 2, 'pick': 'uniform', 'read': {'share': 1}}],
+                'faults': [{'at_s': 0.5, 'kind': 'roll', 'node': 1, 'for_s': 0}]""", "'tables': 16, 'tablets': 64");
+        Path kept = dir.resolve("kept");
+
+        Report report =
+                Bench.run(BenchOptions.builder(workload).nodeCores(0).keep(kept).build(), _ -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.rowsAcknowledged()).isEqualTo(report.rowsOffered()).isBetween(3980L, 4020L);
+        assertThat(report.checkpointMs().count()).isEqualTo(20);
+        assertThat(Files.readString(kept.resolve("node-1.log")))
+                .containsSubsequence("Listening at", "Warming up before joining");
+    }
+
     @Test
     void aFaultOfABucketThatTheClusterLacksIsRefused() throws IOException {
         Path workload = write("'faults': [{'at_s': 0, 'kind': 'link', 'node': 0, 'bucket': 1, 'for_s': 1}]", "");
