@@ -12,6 +12,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.core.workers.WorkerPool;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,7 @@ final class Mover {
     private final Membership membership;
     private final RoutingTable routingTable;
     private final Claims claims;
+    private final WorkerPool workers;
 
     /** Shards that have been packed for their move, and need not be again while they wait for their turn. */
     private final Set<Shard> packed = new HashSet<>();
@@ -42,6 +44,7 @@ final class Mover {
     private long burstBeganNanos;
     private long burstEndsNanos;
     private int leftToHandOver = Integer.MAX_VALUE;
+    private long stopBeganNanos;
     private long progressedNanos;
 
     Mover(
@@ -50,13 +53,15 @@ final class Mover {
             ShardMap map,
             Membership membership,
             RoutingTable routingTable,
-            Claims claims) {
+            Claims claims,
+            WorkerPool workers) {
         this.loop = loop;
         this.timing = timing;
         this.map = map;
         this.membership = membership;
         this.routingTable = routingTable;
         this.claims = claims;
+        this.workers = workers;
         this.burstEndsNanos = loop.nanoTime();
     }
 
@@ -191,9 +196,15 @@ final class Mover {
                 || (claims.isQuiet() && claims.served().isEmpty())) {
             return true;
         }
-        if (claims.served().size() < leftToHandOver) {
+        if (leftToHandOver == Integer.MAX_VALUE) {
+            stopBeganNanos = loop.nanoTime();
+        }
+        if (claims.served().size() < leftToHandOver || finishesBurst()) {
             leftToHandOver = claims.served().size();
             progressedNanos = loop.nanoTime();
+        }
+        if (finishesBurst()) {
+            return false;
         }
         boolean overdue = loop.nanoTime() - progressedNanos > timing.isolation().toNanos();
         placement
@@ -201,13 +212,22 @@ final class Mover {
                 .moves()
                 .forEach((name, to) -> claims.served(name).ifPresent(shard -> {
                     if (!overdue) {
-                        handOver(shard, to, false, () -> true);
+                        handOver(shard, to, false, () -> !finishesBurst());
                     } else if (membership.pinger().confirms(to.address())) {
                         // This process is about to end, whether or not the successor is ready.
                         claims.handOverNow(shard, to);
                     }
                 }));
         return false;
+    }
+
+    /**
+     * Whether a stopping node first works off a burst of checkpoints, which its successors would have to begin again. It waits only
+     * in the first seconds of its stop, so most of its time to drain is left.
+     */
+    private boolean finishesBurst() {
+        return workers.isInBurst()
+                && loop.nanoTime() - stopBeganNanos < timing.isolation().toNanos();
     }
 
     /**

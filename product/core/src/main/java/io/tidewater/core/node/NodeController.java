@@ -104,7 +104,7 @@ final class NodeController implements Claims.Listener {
                 new RoutingTable(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
         this.claims = new Claims(mine, node, pools, map, membership, peers, this);
         this.shardRouter = new ShardRouter(mine.address(), loop, timing, map, claims, this::routeOf);
-        this.mover = new Mover(loop, timing, map, membership, routingTable, claims);
+        this.mover = new Mover(loop, timing, map, membership, routingTable, claims, pools.workers());
         this.shutdownMarks = new ShutdownMarks(membership.highWater());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();

@@ -144,24 +144,20 @@ final class Standby {
         memory.holds(heldBytes());
         if (packsChanged) {
             packsChanged = false;
-            mirrorPacks();
+            mirror.keep(wantedPacks(served).toList());
         }
         mirror.advance();
     }
 
-    private void mirrorPacks() {
-        mirror.keep(watches.values().stream()
-                .flatMap(watch -> watch.packs.reversed().stream())
-                .toList());
+    /** A shard that came without having been followed here, as to a restarted node, has packs to copy too. They are needed first. */
+    private Stream<Snapshot.Pack> wantedPacks(List<Shard> served) {
+        return Stream.concat(
+                        served.stream().map(Shard::packs), watches.values().stream().map(watch -> watch.packs))
+                .flatMap(packs -> packs.reversed().stream());
     }
 
     private void sweepCache(List<Shard> served) {
-        sweeper.sweep(Stream.concat(
-                        watches.values().stream()
-                                .flatMap(watch -> watch.packs.stream())
-                                .map(Snapshot.Pack::key),
-                        served.stream().flatMap(shard -> shard.packsInUse().stream()))
-                .collect(Collectors.toSet()));
+        sweeper.sweep(wantedPacks(served).map(Snapshot.Pack::key).collect(Collectors.toSet()));
     }
 
     private void follow(ShardId shard, Watch watch, NodeStatus.ShardStatus status, long now) {

@@ -421,9 +421,9 @@ public final class Shard {
         return log().writeBytes();
     }
 
-    /** The keys of the packs that hold its unmerged rows. */
-    public List<String> packsInUse() {
-        return state().packs().stream().map(Snapshot.Pack::key).toList();
+    /** The packs that hold its unmerged rows. */
+    public List<Snapshot.Pack> packs() {
+        return state().packs();
     }
 
     public int failingTablets() {
@@ -477,7 +477,7 @@ public final class Shard {
     private CompletableFuture<Reply> usesPacks(Call.UsesPacks call) {
         Set<String> asked = Set.copyOf(call.packs());
         return log().barrier(ShardLog.Pace.GATHER)
-                .thenApply(_ -> new Reply.PackUse(packsInUse().stream().anyMatch(asked::contains), id().end()));
+                .thenApply(_ -> new Reply.PackUse(packs().stream().map(Snapshot.Pack::key).anyMatch(asked::contains), id().end()));
     }
 
     private ShardLog log() {

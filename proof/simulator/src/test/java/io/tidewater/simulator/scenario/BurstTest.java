@@ -51,6 +51,45 @@ class BurstTest {
     }
 
     @Test
+    void aStoppingNodeFinishesItsBurstBeforeItHandsTheShardOverButNotForLong() {
+        try (var story = new Story(Story.hasty().workers(3).mergeAge(Duration.ofDays(365)), 1)) {
+            List<TableName> tables = createWithRows(story, 60);
+            Machine old = story.owner();
+            var uploads = story.hold(Story.uploading(".data").and(Story.sentBy(old)));
+            var burst =
+                    Futures.all(tables.stream().map(story.client::checkpoint).toList());
+            story.untilHit(uploads);
+
+            CompletableFuture<Void> stopped = old.stop();
+            story.pass(3);
+            assertThat(story.owner()).isEqualTo(old);
+
+            story.pass(5);
+            assertThat(stopped).isCompleted();
+            assertThat(story.await(burst)).hasSize(60);
+        }
+    }
+
+    @Test
+    void aNewOwnerCopiesThePacksThatItLacksBeforeABurstNeedsThem() {
+        try (var story = new Story(Story.hasty().mergeAge(Duration.ofDays(365)), 1)) {
+            List<TableName> tables = createWithRows(story, 5);
+            story.pass(2);
+            story.cluster.machines().forEach(Machine::kill);
+            story.cluster.machines().forEach(Machine::start);
+            story.pass(15);
+
+            var reads = story.hold(Story.reading(".pack"));
+            var burst =
+                    Futures.all(tables.stream().map(story.client::checkpoint).toList());
+            story.pass(2);
+
+            assertThat(burst).isCompleted();
+            reads.lift();
+        }
+    }
+
+    @Test
     void tablesThatABurstLeftRawGetOneRoundEachOnceTheyRest() {
         try (var story = new Story(Story.hasty().workers(3).mergeAge(Duration.ofSeconds(20)), 1)) {
             List<TableName> tables = createWithRows(story, 12);
