@@ -24,7 +24,8 @@ public final class BlockingBucket {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** A node's start waits for hundreds of reads, so it would often meet one of the store's rare stalls. */
-    private static final Executor WHEN_LATE = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final Executor WHEN_LATE =
+            CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final Bucket bucket;
 

@@ -152,7 +152,8 @@ final class Standby {
     /** A shard that came without having been followed here, as to a restarted node, has packs to copy too. They are needed first. */
     private Stream<Snapshot.Pack> wantedPacks(List<Shard> served) {
         return Stream.concat(
-                        served.stream().map(Shard::packs), watches.values().stream().map(watch -> watch.packs))
+                        served.stream().map(Shard::packs),
+                        watches.values().stream().map(watch -> watch.packs))
                 .flatMap(packs -> packs.reversed().stream());
     }
 

@@ -94,7 +94,13 @@ final class Backlog {
     private boolean lookDue;
     private volatile boolean wanted;
 
-    Backlog(Settings settings, MemoryPool memory, ObjectStore store, Scheduler loop, Supplier<WorkerPool> workers, CatchUp catchUp) {
+    Backlog(
+            Settings settings,
+            MemoryPool memory,
+            ObjectStore store,
+            Scheduler loop,
+            Supplier<WorkerPool> workers,
+            CatchUp catchUp) {
         this.catchUp = catchUp;
         this.workers = workers;
         this.loop = loop;
@@ -153,7 +159,8 @@ final class Backlog {
             }
         }
         wanted = isNearlyFull() || loop.nanoTime() - mostWaitUntilNanos < 0;
-        // While workers have a queue they have packs to make, so the pause leaves no core idle. What writers had waiting
+        // While workers have a queue they have packs to make, so the pause leaves no core idle. What writers had
+        // waiting
         // during a takeover is no flood, and does not pause.
         boolean rivalled = isFlooded()
                 && !catchUp.isOn()
@@ -307,8 +314,7 @@ final class Backlog {
             if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(writer, waitingBytes) > GREED_OF_A_FLOOD) {
                 return true;
             }
-            // After a takeover, every table's first turn goes before any table's backlog.
-            if (!isShort() || (catchUp.isOn() && !recentUsage.knows(writer))) {
+            if (!isShort()) {
                 return false;
             }
             view();

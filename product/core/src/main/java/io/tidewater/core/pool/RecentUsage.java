@@ -56,12 +56,6 @@ final class RecentUsage {
         }
     }
 
-    /** Whether the writer's table has lately been let in at all. */
-    boolean knows(Writer writer) {
-        Account namespace = all.parts.get(writer.table().namespace());
-        return namespace != null && namespace.parts.containsKey(writer.table());
-    }
-
     /** Whether so many are most of the tables that have lately been let in. It takes some bytes to see them all. */
     boolean areMost(int tables) {
         int known = all.parts.values().stream()

@@ -477,7 +477,8 @@ public final class Shard {
     private CompletableFuture<Reply> usesPacks(Call.UsesPacks call) {
         Set<String> asked = Set.copyOf(call.packs());
         return log().barrier(ShardLog.Pace.GATHER)
-                .thenApply(_ -> new Reply.PackUse(packs().stream().map(Snapshot.Pack::key).anyMatch(asked::contains), id().end()));
+                .thenApply(_ -> new Reply.PackUse(
+                        packs().stream().map(Snapshot.Pack::key).anyMatch(asked::contains), id().end()));
     }
 
     private ShardLog log() {

@@ -2,7 +2,6 @@ package io.tidewater.core.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.lease.RowMemory;
 import io.tidewater.core.memory.NodeMemory;
@@ -11,7 +10,6 @@ import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
-import io.tidewater.core.runtime.Turn;
 import io.tidewater.core.workers.WorkerPoolTest;
 import io.tidewater.protocol.routing.Transport;
 import io.tidewater.store.Due;
@@ -30,35 +28,6 @@ class PoolsTest {
 
     @Test
     void packsRunBelowAppendsOnlyWhileThereIsMemoryForThem() {
-        Pools pools = newPools();
-        RowMemory rows = pools.leaseTo(ShardId.root(0, 1)).rows();
-
-        for (long bytes : List.of(0L, Settings.defaults().memoryBytes(), 0L)) {
-            rows.stored(bytes, bytes);
-            pools.workers().slices(Due.in(Duration.ZERO, loop)).execute(() -> {});
-        }
-
-        assertThat(ranOn).containsExactly("low", "normal", "low");
-    }
-
-    @Test
-    void whileANodeCatchesUpATablesFirstTurnGoesBeforeAnothersBacklog() {
-        Pools pools = newPools();
-        RowMemory rows = pools.leaseTo(ShardId.root(0, 1)).rows();
-        long nearlyAll = Settings.defaults().memoryBytes() / 10 * 9;
-        rows.stored(nearlyAll, nearlyAll);
-        var served = new RowMemory.Writer(new TableName("web", "served"), null);
-        var waiting = new RowMemory.Writer(new TableName("web", "waiting"), null);
-        rows.letIn(served, Turn.BYTES);
-        assertThat(rows.isKeptForOthers(waiting, Turn.BYTES)).isTrue();
-
-        pools.catchUp().tookShard();
-
-        assertThat(rows.isKeptForOthers(waiting, Turn.BYTES)).isFalse();
-        assertThat(rows.isKeptForOthers(served, Turn.BYTES)).isTrue();
-    }
-
-    private Pools newPools() {
         var env = new Environment(
                 loop,
                 threads("normal"),
@@ -70,7 +39,15 @@ class PoolsTest {
                 unused(Lake.class),
                 unused(PackCache.class),
                 unused(RowDecoder.class));
-        return new Pools(Settings.defaults(), NodeMemory.ample(Settings.defaults()), env);
+        var pools = new Pools(Settings.defaults(), NodeMemory.ample(Settings.defaults()), env);
+        RowMemory rows = pools.leaseTo(ShardId.root(0, 1)).rows();
+
+        for (long bytes : List.of(0L, Settings.defaults().memoryBytes(), 0L)) {
+            rows.stored(bytes, bytes);
+            pools.workers().slices(Due.in(Duration.ZERO, loop)).execute(() -> {});
+        }
+
+        assertThat(ranOn).containsExactly("low", "normal", "low");
     }
 
     private Executor threads(String name) {
