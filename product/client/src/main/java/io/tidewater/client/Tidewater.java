@@ -392,7 +392,7 @@ public final class Tidewater implements AutoCloseable {
     /** Reads exactly the receipt's rows, or {@link ScanRequest#withSince those since} an earlier receipt's position. */
     public Scan scan(Receipt receipt, ScanRequest request) {
         reads.noteScan(receipt, request);
-        return async.scans().read(receipt.table(), PinnedName.idOf(receipt), request, opening -> await(opening));
+        return async.scans().read(receipt, request, opening -> await(opening));
     }
 
     public long count(Receipt receipt, ScanRequest request) {

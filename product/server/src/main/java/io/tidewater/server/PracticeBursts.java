@@ -1,5 +1,7 @@
 package io.tidewater.server;
 
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.client.Transaction;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
@@ -24,7 +26,8 @@ import java.util.stream.IntStream;
 /**
  * Plays on a scratch cluster what a real node is about to meet. Jobs append to a hundred tables, through both nodes, so calls are
  * relayed. The second node joins after the first rows, so logs are replayed. Then a crowd of new connections checkpoints every table
- * and sometimes reads it, over and over.
+ *, over and over. Some of
+ * those jobs then read the table, and others are whole batch jobs, which read its new rows and commit some to an output.
  */
 final class PracticeBursts {
     private static final int TABLES = 100;
@@ -32,6 +35,8 @@ final class PracticeBursts {
     private static final int BATCHES = 4;
     private static final int ROWS = 20;
     private static final int BURSTS_A_READ = 5;
+    private static final int BURSTS_A_COMMIT = 2;
+    private static final String OUTPUT = "scratch.output";
     private static final Schema SCHEMA = Schema.parse(
             "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
 
@@ -56,7 +61,8 @@ final class PracticeBursts {
                 }
                 append();
                 boolean reads = burst % BURSTS_A_READ == 1;
-                long rows = forEachTable(jobs, table -> runJob(table, reads)).stream()
+                boolean commits = !reads && burst % BURSTS_A_COMMIT == 0;
+                long rows = forEachTable(jobs, table -> commits ? runWholeJob(table) : runJob(table, reads)).stream()
                         .mapToLong(Long::longValue)
                         .sum();
                 read = reads ? rows : read;
@@ -69,6 +75,7 @@ final class PracticeBursts {
 
     private void createTables(Executor jobs) {
         IntStream.range(0, INGEST_JOBS).mapToObj(cluster::connect).forEach(ingestJobs::add);
+        ingestJobs.getFirst().createTable(OUTPUT, SCHEMA, 1, List.of());
         writers.addAll(forEachTable(jobs, table -> {
             Tidewater job = ingestJobs.get(table % INGEST_JOBS);
             job.createTable(
@@ -111,6 +118,17 @@ final class PracticeBursts {
                 }
             }
             return rows;
+        }
+    }
+
+    private long runWholeJob(int number) {
+        try (Tidewater job = cluster.connect(number);
+                Transaction output = job.transaction(OUTPUT, "job " + number)) {
+            Receipt receipt = job.checkpoint(nameOf(number));
+            RowBatch rows = job.scan(receipt, ScanRequest.all().withSince(output.cursor())).readAll();
+            output.append(rows.slice(0, Math.min(ROWS, rows.rowCount())));
+            output.commit(receipt.position());
+            return rows.rowCount();
         }
     }
 

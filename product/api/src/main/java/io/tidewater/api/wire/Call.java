@@ -110,12 +110,19 @@ public sealed interface Call<R extends Reply> {
      * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal.
      *
      * @param anyFiles whether that reader need not wait for files to be written again for stock readers
+     * @param recent whether an owner may answer without a log write if it has made one within the last second. It may have lost the
+     *     shard since, so the answer serves only to check a receipt that the caller has already
      */
     @JsonTypeName("describe_table")
     record DescribeTable(
             TableName table,
             @Nullable Boolean withMerges,
-            @Nullable Boolean anyFiles) implements ToTablet<Reply.Table> {
+            @Nullable Boolean anyFiles,
+            @Nullable Boolean recent) implements ToTablet<Reply.Table> {
+        public DescribeTable(TableName table, @Nullable Boolean withMerges, @Nullable Boolean anyFiles) {
+            this(table, withMerges, anyFiles, null);
+        }
+
         public DescribeTable(TableName table, @Nullable Boolean withMerges) {
             this(table, withMerges, null);
         }
@@ -754,7 +761,10 @@ public sealed interface Call<R extends Reply> {
      */
     @JsonTypeName("scan_table")
     record ScanTable(TableName table, @Nullable String version, ScanRequest request)
-            implements ToTablet<Reply.Scanned> {}
+            implements ToTablet<Reply.Scanned> {
+        /** Of files and manifests. A reply shares its connection with appends and checkpoints, and must not hold them up. */
+        public static final long MOST_STORED_BYTES = 1 << 20;
+    }
 
     /**
      * Asks any node for the routes. With {@code doubted} routes it waits up to {@code waitMillis} for one of them to be

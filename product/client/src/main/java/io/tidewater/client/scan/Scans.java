@@ -1,5 +1,7 @@
 package io.tidewater.client.scan;
 
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
@@ -92,6 +94,18 @@ public final class Scans {
     /** The same for exactly the version whose {@link PinnedName} has this id. */
     public Scan read(
             TableName table, String pin, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
+        return read(table, pin, request, true, await);
+    }
+
+    /** The same for a receipt. If its own checkpoint wrote more than a call may carry, no call is tried. */
+    public Scan read(Receipt receipt, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
+        CheckpointWork work = receipt.work();
+        boolean mayFit = work == null || work.bytes() <= Call.ScanTable.MOST_STORED_BYTES || request.where() != null;
+        return read(receipt.table(), PinnedName.idOf(receipt), request, mayFit, await);
+    }
+
+    private Scan read(
+            TableName table, String pin, ScanRequest request, boolean mayCall, Function<CompletableFuture<Download>, Download> await) {
         ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
         String path = pathOf(table.toString() + PinnedName.SEPARATOR + pin);
         return new Scan(
@@ -110,7 +124,7 @@ public final class Scans {
 
                     @Override
                     public Download call(String query) {
-                        return await.apply(callOrSend(table, pin, path + query, asked));
+                        return mayCall ? await.apply(callOrSend(table, pin, path + query, asked)) : open(query, 0);
                     }
                 },
                 store);

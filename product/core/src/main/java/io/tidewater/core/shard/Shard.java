@@ -331,11 +331,7 @@ public final class Shard {
             case Call.InstallNamespace call -> namespaces.install(call);
             case Call.Spend call -> Futures.completed(throttles.spend(call));
             case Call.CreateTable call -> tables.create(call);
-            case Call.DescribeTable call ->
-                tables.describe(
-                        new TabletRef(call.table(), null, 0),
-                        Boolean.TRUE.equals(call.withMerges()),
-                        Boolean.TRUE.equals(call.anyFiles()));
+            case Call.DescribeTable call -> tables.describe(call);
             case Call.AlterTable call -> tables.alter(call);
             case Call.ChangeTable call -> tables.change(call);
             case Call.BringColumns call -> gainer.bring(call);

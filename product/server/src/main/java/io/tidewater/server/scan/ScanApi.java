@@ -44,8 +44,6 @@ public final class ScanApi {
     /** How long a scan waits for the memory that stalled readers hold, before one of them is cut off. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /** Of files and manifests. A reply shares its connection with appends and checkpoints, and must not hold them up. */
-    private static final long MOST_STORED_FOR_A_CALL = 1 << 20;
 
     private static final int LONGEST_REPLY_BYTES = 2 << 20;
     private static final String START = "start";
@@ -91,7 +89,7 @@ public final class ScanApi {
             var out = new ReplyBuffer(LONGEST_REPLY_BYTES);
             try {
                 var frames = new Frames(out, scan.schema(), format, urls);
-                scan.connect(frames, new Handover(Form.COPIES, MOST_STORED_FOR_A_CALL), null);
+                scan.connect(frames, new Handover(Form.COPIES, Call.ScanTable.MOST_STORED_BYTES), null);
                 scan.writeResumably();
                 frames.stream().finish();
                 return new Reply.Scanned(sources.table().id(), Locator.tokenOf(sources), out.toByteArray());

@@ -1,5 +1,7 @@
 package io.tidewater.server.tables;
 
+import io.tidewater.api.wire.Call;
+import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -91,11 +93,25 @@ public final class PinnedVersions {
      * it is the newest, it comes from the store: the lake's cache could outlive the files that it names.
      */
     public Version fetch(Requester sender, TableName table, String pin) {
-        return Expiry.outlast(_ -> fetchOnce(sender, table, pin));
+        return Expiry.outlast(_ -> fetchOnce(sender, table, pin, false));
     }
 
-    private Version fetchOnce(Requester sender, TableName table, String pin) {
-        Reply.Table current = sender.await(client.tables(sender).describe(table));
+    /**
+     * Gives what {@code use} makes of the version, and saves the log write by which the table's owner would first prove its claim. A
+     * version never changes, so a deposed owner reads the same rows. It may wrongly refuse them, so only a proved refusal counts.
+     */
+    public <T> T read(Requester sender, TableName table, String pin, Function<Version, T> use) {
+        try {
+            return use.apply(fetchOnce(sender, table, pin, true));
+        } catch (TidewaterException unproved) {
+            return use.apply(fetch(sender, table, pin));
+        }
+    }
+
+    private Version fetchOnce(Requester sender, TableName table, String pin, boolean recent) {
+        Reply.Table current = sender.await(recent
+                ? client.caller(sender).call(new Call.DescribeTable(table, null, null, true))
+                : client.tables(sender).describe(table));
         TableDefinition now = current.definition();
         String folders = TableFolders.of(now).stem();
         String key = PinnedName.metadataKey(pin)

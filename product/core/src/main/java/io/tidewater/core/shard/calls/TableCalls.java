@@ -190,6 +190,14 @@ public final class TableCalls {
                 .thenApply(views::table);
     }
 
+    public CompletableFuture<Reply> describe(Call.DescribeTable call) {
+        var home = new TabletRef(call.table(), null, 0);
+        boolean withMerges = Boolean.TRUE.equals(call.withMerges());
+        return Boolean.TRUE.equals(call.recent()) && !withMerges
+                ? lookup.recent(home).thenApply(views::table)
+                : describe(home, withMerges, Boolean.TRUE.equals(call.anyFiles()));
+    }
+
     public CompletableFuture<Reply> alter(Call.AlterTable call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         int from = call.fromSchemaId();
