@@ -808,6 +808,14 @@ public sealed interface Call<R extends Reply> {
             implements ToTablet<Reply.Done>, BetweenShards {}
 
     /**
+     * From level 5, a tablet tells the home of the merges that it is about to offer for a checkpoint, so that the home can prepare their
+     * version. The last is not committed yet, and may never be.
+     */
+    @JsonTypeName("foretell")
+    record Foretell(TableName table, String tableId, List<Merge> merges, long incarnation)
+            implements ToTablet<Reply.Done>, BetweenShards {}
+
+    /**
      * A tablet offers its committed merges to the home, which answers once they are published.
      *
      * @param listKey the object that holds the merges instead, if they are too large for a call

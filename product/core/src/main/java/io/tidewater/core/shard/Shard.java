@@ -309,6 +309,7 @@ public final class Shard {
             case Call.Compact call -> checkpoints.compact(call);
             case Call.Watch call -> checkpoints.watch(call, request.reply());
             case Call.Offer call -> checkpoints.offer(call);
+            case Call.Foretell call -> checkpoints.foretell(call);
             case Call.ReadTablet call -> checkpoints.read(call);
             case Call.TableStats call -> stats.ofTable(call);
             case Call.MeasureTablet call -> stats.ofTablet(call);

@@ -1,5 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.lake.ToyLake;
+import static io.tidewater.simulator.scenario.Story.uploading;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +46,37 @@ class WholeSealTest {
 
         assertThat(story.count(Count.SEALS)).isEqualTo(TABLETS);
         assertThat(story.count(Count.PUBLISHES)).isEqualTo(versions + 1);
+        assertThat(story.rowsInBase()).isEqualTo(2 * TABLETS);
+    }
+
+    @Test
+    void theVersionIsStoredBesideTheFilesAndLoggedOnlyAfterTheirMerges() {
+        var files = story.hold(uploading(ToyLake.DATA_SUFFIX));
+        var versions = story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.SUCCEEDS);
+        var checkpoint = story.newClient().checkpoint(ORDERS);
+        story.untilHit(versions);
+        story.world.runFor(Duration.ofMillis(300));
+        assertThat(story.tablet(0).home().published()).containsOnly(0L);
+
+        files.lift();
+        story.await(checkpoint);
+
+        assertThat(versions.hits()).isOne();
+        assertThat(story.rowsInBase()).isEqualTo(2 * TABLETS);
+    }
+
+    @Test
+    void aVersionOfFilesThatWereNeverCommittedIsNotPublished() {
+        var files = story.when(uploading(ToyLake.DATA_SUFFIX), Fate.VANISHES);
+        var versions = story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.SUCCEEDS);
+        var checkpoint = story.newClient().checkpoint(ORDERS);
+        story.untilHit(versions);
+        story.pass(40);
+        assertThat(story.tablet(0).home().published()).containsOnly(0L);
+
+        files.lift();
+        story.await(checkpoint);
+
         assertThat(story.rowsInBase()).isEqualTo(2 * TABLETS);
     }
 

@@ -155,6 +155,15 @@ public final class CheckpointCalls {
                 });
     }
 
+    /** It is only a hint, so a home that does not know the table passes over it. */
+    public CompletableFuture<Reply> foretell(Call.Foretell call) {
+        Tablet home = context.state().find(new TabletRef(call.table(), call.tableId(), 0));
+        if (home != null) {
+            publisher.merges().foresee(home, call.merges());
+        }
+        return Futures.completed(new Reply.Done());
+    }
+
     /** A caller that wants no rows is asking after the table's health, so its files are checked first. A scan meets a missing file by itself. */
     public CompletableFuture<Reply> read(Call.ReadTablet call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());

@@ -47,6 +47,11 @@ public final class CheckpointWaits {
         forgetOld();
     }
 
+    boolean isWaiting(Tablet tablet) {
+        Wait wait = waits.get(tablet);
+        return wait != null && wait.watches > 0;
+    }
+
     long millisOf(Tablet tablet) {
         forgetOld();
         Wait wait = waits.get(tablet);

@@ -68,6 +68,7 @@ public final class Seals {
         if (known != null && call.trigger()) {
             demands.noteSeal(known);
         }
+        boolean isAwaited = known != null && waits.isWaiting(known);
         long askedNanos = context.env().loop().nanoTime();
         CompletableFuture<Outcome> logged = context.log().sealFirst(ref, () -> {
             Tablet tablet = context.state().find(ref);
@@ -79,7 +80,7 @@ public final class Seals {
         CompletableFuture<Reply> reply = logged.thenCompose(sealing::answer)
                 .whenComplete((_, _) -> sealing.others.forEach(seal -> seal.cancel(false)));
         if (call.trigger() && known != null && sealing.seals(known.definition().tablets())) {
-            publisher.merges().gather(known, sealing.ticket, reply);
+            publisher.merges().gather(known, sealing.ticket, reply, isAwaited);
         }
         return reply;
     }

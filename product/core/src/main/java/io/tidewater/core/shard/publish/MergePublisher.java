@@ -37,7 +37,7 @@ public final class MergePublisher {
     private static final class Pending {
         /** Other tablets' merges. The home's own are in its state. */
         final SortedSet<Merge> offered =
-                new TreeSet<>(Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from));
+                new TreeSet<>(EarlyVersions.IN_ORDER);
 
         /** A version is queued, or will be tried again. */
         boolean queued;
@@ -55,6 +55,7 @@ public final class MergePublisher {
     private final Demands demands;
     private final CommitQueues turns;
     private final VersionWriter versions;
+    private final EarlyVersions early;
     private final Map<Tablet, Pending> pending = new LinkedHashMap<>();
 
     MergePublisher(ShardContext context, Demands demands, CommitQueues turns, VersionWriter versions) {
@@ -62,6 +63,7 @@ public final class MergePublisher {
         this.demands = demands;
         this.turns = turns;
         this.versions = versions;
+        this.early = new EarlyVersions(context, demands, turns, versions, this::unpublished);
     }
 
     /**
@@ -80,23 +82,54 @@ public final class MergePublisher {
     /**
      * Lets a checkpoint's merges share one version, for as long as its seal is unanswered. Otherwise the last merge would wait for a
      * version that the first had begun, and then for its own. Other changes to the table go on meanwhile. Nothing is gathered for a busy
-     * table, where an earlier checkpoint could then wait for this one.
+     * table if an earlier checkpoint could then wait for this one.
      *
      * @param ticket ends with each tablet's generation, or with none if they are not all known
+     * @param isAwaited whether an earlier checkpoint is waiting here
      */
     @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
-    public void gather(Tablet home, CompletableFuture<List<Long>> ticket, CompletableFuture<?> answered) {
-        if (isBusy(home) || demands.ticketOf(home) != null) {
+    public void gather(Tablet home, CompletableFuture<List<Long>> ticket, CompletableFuture<?> answered, boolean isAwaited) {
+        if ((isBusy(home) && (isAwaited || !offersOverlap(home))) || demands.ticketOf(home) != null) {
             return;
         }
         demands.setTicket(home, ticket);
-        ticket.thenRun(() -> lookAgain(home));
+        ticket.thenRun(() -> {
+            beginEarly(home);
+            lookAgain(home);
+        });
         answered.whenComplete((_, _) -> {
             if (ticket.equals(demands.ticketOf(home))) {
-                demands.setTicket(home, null);
+                stopGathering(home);
                 lookAgain(home);
             }
         });
+    }
+
+    private void stopGathering(Tablet home) {
+        demands.setTicket(home, null);
+        early.forget(home);
+    }
+
+    /** From level 5 a tablet offers each merge at once. Before, it offers its next only once the last is published. */
+    private boolean offersOverlap(Tablet tablet) {
+        return tablet.definition().tablets() > 1 && context.env().level().current() >= 5;
+    }
+
+    /** Takes a tablet's unpublished merges, the last of which is not committed yet. */
+    public void foresee(Tablet home, List<Merge> merges) {
+        if (demands.ticketOf(home) != null) {
+            early.note(home, merges);
+            beginEarly(home);
+        }
+    }
+
+    private void beginEarly(Tablet home) {
+        CompletableFuture<List<Long>> ticket = demands.ticketOf(home);
+        List<Long> generations = ticket == null ? List.of() : ticket.getNow(List.of());
+        if (!generations.isEmpty() && early.beginIfForetold(home, home.numbering().stored(generations))) {
+            stopGathering(home);
+            lookAgain(home);
+        }
     }
 
     private void lookAgain(Tablet home) {
@@ -106,7 +139,7 @@ public final class MergePublisher {
         }
     }
 
-    /** Any merge of a tablet will do, since it offers its next only once the last is published. So a table of one tablet never waits. */
+    /** Unless offers overlap, any merge of a tablet will do. So a table of one tablet never waits. */
     private boolean awaitsMoreThan(Tablet home, List<Merge> merges) {
         CompletableFuture<List<Long>> ticket = demands.ticketOf(home);
         if (ticket == null || merges.isEmpty()) {
@@ -116,7 +149,7 @@ public final class MergePublisher {
                 .stored(ticket.getNow(Collections.nCopies(home.definition().tablets(), Long.MAX_VALUE)));
         return IntStream.range(0, needed.size())
                 .anyMatch(tablet -> home.home().published().get(tablet) < needed.get(tablet)
-                        && merges.stream().noneMatch(merge -> merge.tablet() == tablet));
+                        && merges.stream().noneMatch(merge -> merge.tablet() == tablet && (!offersOverlap(home) || merge.to() >= needed.get(tablet))));
     }
 
     /** Whether merges of this tablet are on their way to the base table, or should be. */
@@ -161,14 +194,16 @@ public final class MergePublisher {
     /** Sees to it that every committed merge that the home knows of gets published. */
     void publishAll(Tablet home) {
         Pending table = pendingOf(home);
+        // An early version may be waiting for the newest of them.
+        demands.changed(home);
         if (table.queued) {
             return;
         }
-        List<Merge> merges = unpublished(home, table);
+        List<Merge> merges = unpublished(home);
         table.gathering = awaitsMoreThan(home, merges);
         if (!table.gathering) {
             if (!merges.isEmpty()) {
-                demands.setTicket(home, null);
+                stopGathering(home);
             }
             table.queued = true;
             turns.inTurn(home, () -> publishInTurn(home, table)).whenComplete((_, _) -> {
@@ -181,7 +216,7 @@ public final class MergePublisher {
 
     private CompletableFuture<Void> publishInTurn(Tablet home, Pending table) {
         table.queued = false;
-        List<Merge> all = unpublished(home, table);
+        List<Merge> all = unpublished(home);
         List<Merge> merges = home.cuts().firstTogether(all);
         CompletableFuture<Void> appended = merges.isEmpty()
                 ? Futures.done()
@@ -207,6 +242,9 @@ public final class MergePublisher {
                 || awaitsMoreThan(tablet, merges)
                 || !isDue(tablet, merges)
                 || tablet.cuts().firstTogether(merges).size() < merges.size()) {
+            if (offersOverlap(tablet) && demands.needsMerge(tablet)) {
+                foretell(tablet, merges);
+            }
             return stored.thenCompose(_ -> context.log().commit(record, paceOf(tablet)));
         }
         return turns.inTurn(
@@ -225,6 +263,14 @@ public final class MergePublisher {
                                                     .exceptionally(_ -> null)
                                                     .thenCompose(_ -> merged);
                                         })));
+    }
+
+    private void foretell(Tablet tablet, List<Merge> merges) {
+        if (tablet.isHome()) {
+            foresee(tablet, merges);
+        } else {
+            early.tellHome(tablet, merges);
+        }
     }
 
     private ShardLog.Pace paceOf(Tablet tablet) {
@@ -263,13 +309,13 @@ public final class MergePublisher {
     }
 
     /** An offer starts at or below what is published, so each tablet's merges here follow on without a gap. */
-    private static List<Merge> unpublished(Tablet home, Pending table) {
-        return Stream.concat(home.generations().merges().stream(), table.offered.stream())
+    private List<Merge> unpublished(Tablet home) {
+        return Stream.concat(home.generations().merges().stream(), offeredTo(home).stream())
                 .filter(merge -> !isPublished(home, merge))
                 .toList();
     }
 
-    private static VersionWriter.Step appending(List<Merge> merges, Due due) {
+    static VersionWriter.Step appending(List<Merge> merges, Due due) {
         return new VersionWriter.Step(new TableChange.Append(merges), List.of(), null, due);
     }
 
