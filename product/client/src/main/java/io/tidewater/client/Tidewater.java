@@ -1,6 +1,5 @@
 package io.tidewater.client;
 
-import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.TidewaterException;

@@ -1,13 +1,13 @@
 package io.tidewater.server;
 
 import io.tidewater.api.checkpoint.Receipt;
-import io.tidewater.client.Transaction;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.Transaction;
 import io.tidewater.client.scan.Scan;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -125,7 +125,8 @@ final class PracticeBursts {
         try (Tidewater job = cluster.connect(number);
                 Transaction output = job.transaction(OUTPUT, "job " + number)) {
             Receipt receipt = job.checkpoint(nameOf(number));
-            RowBatch rows = job.scan(receipt, ScanRequest.all().withSince(output.cursor())).readAll();
+            RowBatch rows = job.scan(receipt, ScanRequest.all().withSince(output.cursor()))
+                    .readAll();
             output.append(rows.slice(0, Math.min(ROWS, rows.rowCount())));
             output.commit(receipt.position());
             return rows.rowCount();

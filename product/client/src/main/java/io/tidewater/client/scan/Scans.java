@@ -1,8 +1,8 @@
 package io.tidewater.client.scan;
 
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
@@ -105,7 +105,11 @@ public final class Scans {
     }
 
     private Scan read(
-            TableName table, String pin, ScanRequest request, boolean mayCall, Function<CompletableFuture<Download>, Download> await) {
+            TableName table,
+            String pin,
+            ScanRequest request,
+            boolean mayCall,
+            Function<CompletableFuture<Download>, Download> await) {
         ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
         String path = pathOf(table.toString() + PinnedName.SEPARATOR + pin);
         return new Scan(

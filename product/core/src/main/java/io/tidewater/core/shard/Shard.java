@@ -13,7 +13,6 @@ import io.tidewater.core.arrival.Request;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.lease.Leases;
 import io.tidewater.core.log.Replay;

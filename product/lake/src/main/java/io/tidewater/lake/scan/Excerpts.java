@@ -15,9 +15,6 @@ final class Excerpts {
     /** A reader may decode a row group all at once. A node decodes a heavier one in slices. */
     private static final long HEAVIEST_BYTES = 256 << 20;
 
-    /** About what a node sends in the time that a reader needs for its first bytes from the store. */
-    private static final long MOST_COPIED_BYTES = 8 << 20;
-
     /** Unwanted bytes that cost less than a second request. */
     private static final int GAP_BYTES = 64 << 10;
 
@@ -50,13 +47,10 @@ final class Excerpts {
         return excerpt.isEmpty() ? null : excerpt;
     }
 
-    /**
-     * Whether its bytes go with the response. A small file has been fetched whole by now, and checked against its key. A file that the
-     * node has just made is whole too, and copying it saves the reader a connection to the store.
-     */
+    /** Whether its bytes go with the response. A small file has been fetched whole by now, and checked against its key. */
     static boolean isCopied(Excerpt excerpt, OpenFile file, Handover.Form form) {
         return form == Handover.Form.COPIES
-                || (form == Handover.Form.RANGES && file.isWhole() && excerpt.pageBytes() <= MOST_COPIED_BYTES);
+                || (form == Handover.Form.RANGES && file.isWhole() && excerpt.pageBytes() <= OpenFile.CHEAP_BYTES);
     }
 
     /** Copying begins only when the result is taken. */

@@ -1,8 +1,8 @@
 package io.tidewater.server.files;
 
-import java.util.Arrays;
 import io.tidewater.lake.scan.Handover;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 
 /** Holds a scan's response for one reply, and fails with {@link Handover.TooLarge} if it outgrows that. */
 public final class ReplyBuffer extends ByteArrayOutputStream {

@@ -51,8 +51,17 @@ final class Locator {
         requireReceiptForSince(name, request);
         if (name.pin() != null) {
             String pin = name.pin();
-            return pinned.read(sender, name.table(), pin, version -> new Sources(
-                    version.definition(), version.base(), pin, List.of(), List.of(), version.sequenceOf(request)));
+            return pinned.read(
+                    sender,
+                    name.table(),
+                    pin,
+                    version -> new Sources(
+                            version.definition(),
+                            version.base(),
+                            pin,
+                            List.of(),
+                            List.of(),
+                            version.sequenceOf(request)));
         }
         while (true) {
             Sources sources = sourcesOf(sender.await(plan(sender, name, request.baseOnly())));

@@ -44,7 +44,6 @@ public final class ScanApi {
     /** How long a scan waits for the memory that stalled readers hold, before one of them is cut off. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-
     private static final int LONGEST_REPLY_BYTES = 2 << 20;
     private static final String START = "start";
 

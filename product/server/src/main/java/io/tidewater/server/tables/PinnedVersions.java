@@ -1,7 +1,5 @@
 package io.tidewater.server.tables;
 
-import io.tidewater.api.wire.Call;
-import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -13,6 +11,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.TableFolders;
@@ -29,6 +28,7 @@ import io.tidewater.server.http.Requester;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version of a table that a {@link PinnedName} stands for. */
@@ -109,9 +109,10 @@ public final class PinnedVersions {
     }
 
     private Version fetchOnce(Requester sender, TableName table, String pin, boolean recent) {
-        Reply.Table current = sender.await(recent
-                ? client.caller(sender).call(new Call.DescribeTable(table, null, null, true))
-                : client.tables(sender).describe(table));
+        Reply.Table current = sender.await(
+                recent
+                        ? client.caller(sender).call(new Call.DescribeTable(table, null, null, true))
+                        : client.tables(sender).describe(table));
         TableDefinition now = current.definition();
         String folders = TableFolders.of(now).stem();
         String key = PinnedName.metadataKey(pin)

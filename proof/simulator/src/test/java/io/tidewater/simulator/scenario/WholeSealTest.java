@@ -1,15 +1,15 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.simulator.world.Fate;
-import io.tidewater.simulator.lake.ToyLake;
-import static io.tidewater.simulator.scenario.Story.uploading;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters.Count;
+import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.Objects;

@@ -46,8 +46,10 @@ public final class Lookup {
 
     /** The tablet as it was at most a moment ago. That needs no write if the log has just had one, as after a checkpoint. */
     CompletableFuture<Tablet> recent(TabletRef ref) {
-        long provedMillis = context.log().readableUntilMillis() - context.settings().retention().toMillis();
-        boolean isFresh = context.log().isOpen() && Math.abs(context.env().loop().wallMillis() - provedMillis) < MOMENT_MILLIS;
+        long provedMillis = context.log().readableUntilMillis()
+                - context.settings().retention().toMillis();
+        boolean isFresh =
+                context.log().isOpen() && Math.abs(context.env().loop().wallMillis() - provedMillis) < MOMENT_MILLIS;
         return expected(ref, tablet -> isFresh && !tablet.hasIntent());
     }
 

@@ -39,7 +39,8 @@ final class Offerer {
         if (offering.add(tablet)) {
             offerAfter(tablet, tablet.generations().retiredThrough(), 0);
         } else if (context.env().level().current() >= 5) {
-            // The home may hold back the offer that is under way until it has this merge too. That offer's sequel retires both.
+            // The home may hold back the offer that is under way until it has this merge too. That offer's sequel
+            // retires both.
             List<Merge> merges = List.copyOf(tablet.generations().merges());
             var _ = marks.keep(demands.dueOfUploads(tablet)).thenCompose(_ -> offer(tablet, merges));
         }

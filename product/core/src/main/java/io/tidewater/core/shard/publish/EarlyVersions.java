@@ -30,7 +30,8 @@ final class EarlyVersions {
 
     private static final int MOST_TOLD_BYTES = 256 << 10;
 
-    static final Comparator<Merge> IN_ORDER = Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from);
+    static final Comparator<Merge> IN_ORDER =
+            Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from);
 
     private final ShardContext context;
     private final Demands demands;
@@ -61,7 +62,10 @@ final class EarlyVersions {
                 .sum();
         if (bytes <= MOST_TOLD_BYTES) {
             var _ = context.call(new Call.Foretell(
-                    tablet.ref().table(), tablet.definition().id(), merges, context.state().incarnation()));
+                    tablet.ref().table(),
+                    tablet.definition().id(),
+                    merges,
+                    context.state().incarnation()));
         }
     }
 

@@ -11,7 +11,6 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +35,7 @@ public final class MergePublisher {
     /** What a home keeps while it has merges to publish. */
     private static final class Pending {
         /** Other tablets' merges. The home's own are in its state. */
-        final SortedSet<Merge> offered =
-                new TreeSet<>(EarlyVersions.IN_ORDER);
+        final SortedSet<Merge> offered = new TreeSet<>(EarlyVersions.IN_ORDER);
 
         /** A version is queued, or will be tried again. */
         boolean queued;
@@ -88,7 +86,8 @@ public final class MergePublisher {
      * @param isAwaited whether an earlier checkpoint is waiting here
      */
     @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
-    public void gather(Tablet home, CompletableFuture<List<Long>> ticket, CompletableFuture<?> answered, boolean isAwaited) {
+    public void gather(
+            Tablet home, CompletableFuture<List<Long>> ticket, CompletableFuture<?> answered, boolean isAwaited) {
         if ((isBusy(home) && (isAwaited || !offersOverlap(home))) || demands.ticketOf(home) != null) {
             return;
         }
@@ -126,7 +125,8 @@ public final class MergePublisher {
     private void beginEarly(Tablet home) {
         CompletableFuture<List<Long>> ticket = demands.ticketOf(home);
         List<Long> generations = ticket == null ? List.of() : ticket.getNow(List.of());
-        if (!generations.isEmpty() && early.beginIfForetold(home, home.numbering().stored(generations))) {
+        if (!generations.isEmpty()
+                && early.beginIfForetold(home, home.numbering().stored(generations))) {
             stopGathering(home);
             lookAgain(home);
         }
@@ -149,7 +149,9 @@ public final class MergePublisher {
                 .stored(ticket.getNow(Collections.nCopies(home.definition().tablets(), Long.MAX_VALUE)));
         return IntStream.range(0, needed.size())
                 .anyMatch(tablet -> home.home().published().get(tablet) < needed.get(tablet)
-                        && merges.stream().noneMatch(merge -> merge.tablet() == tablet && (!offersOverlap(home) || merge.to() >= needed.get(tablet))));
+                        && merges.stream()
+                                .noneMatch(merge -> merge.tablet() == tablet
+                                        && (!offersOverlap(home) || merge.to() >= needed.get(tablet))));
     }
 
     /** Whether merges of this tablet are on their way to the base table, or should be. */
