@@ -1,5 +1,6 @@
 package io.tidewater.client.table;
 
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
@@ -45,7 +46,11 @@ public final class Tables {
         return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), schema, tablets, partitionBy));
     }
 
-    /** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
+    /** The same for a table with a primary key. Nodes refuse it for now. */
+public CompletableFuture<Reply.Table> create(TableName table, Schema schema, List<String> partitionBy, PrimaryKey.ByName key) {
+return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), schema, 1, partitionBy, null, null, null, key)); }
+
+/** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
     public CompletableFuture<Reply.Table> createLike(
             TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
         return caller.call(new Call.CreateTable(

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
@@ -142,7 +144,16 @@ public final class Auditors {
         return archive.idsIn(archive.version(versionKeyOf(receipt)));
     }
 
-    /** A client has been given these marks, in answer to something that it asked at the step {@code began}. */
+    /** Holds what a reader of this receipt would get against a plain map, if its table has a primary key. */
+public void readByKey(Receipt receipt) {
+Tablet home = history.tablet(receipt.table(), 0);
+if (home != null && home.definition().id().equals(receipt.tableId()) && home.definition().primaryKey() != null) {
+Metadata version = archive.version(versionKeyOf(receipt));
+ledger.keyed().read(home.definition(), version, archive.idsIn(version.files()));
+}
+}
+
+/** A client has been given these marks, in answer to something that it asked at the step {@code began}. */
     public void sawMarks(String kind, String tableId, long began, List<Long> generations) {
         String what = "the " + kind + " of " + tableId;
         List<Marks> seen = marksSeen.computeIfAbsent(what, _ -> new ArrayList<>());

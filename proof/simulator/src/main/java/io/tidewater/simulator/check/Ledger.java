@@ -32,7 +32,7 @@ public final class Ledger {
     private final JobRuns jobs;
     private final Commits commits;
     private final Positions positions;
-    private final Removals removals;
+    private final Removals removals; private final KeyedRows keyed;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
@@ -45,14 +45,16 @@ public final class Ledger {
         this.losses = new Losses(world);
         this.commits = new Commits(world, this);
         this.positions = new Positions(world, losses);
-        this.removals = new Removals(world, this);
+        this.removals = new Removals(world, this); this.keyed = new KeyedRows(world, this);
     }
 
     public Removals removals() {
         return removals;
     }
 
-    Batch batchOf(long rowId) {
+    public KeyedRows keyed() { return keyed; }
+
+Batch batchOf(long rowId) {
         return batches.get((int) (rowId / MOST_ROWS));
     }
 
@@ -99,7 +101,7 @@ public final class Ledger {
     }
 
     public Batch send(Session session, int rows, boolean savesCursor) {
-        var batch = new Batch(batches.size(), rows, savesCursor, session, session.last);
+        var batch = new Batch(batches.size(), rows, savesCursor, session, session.last, world.steps());
         session.last = rows > 0 ? batch : session.last;
         batches.add(batch);
         batchesOf(session.tableId).add(batch);
@@ -133,7 +135,7 @@ public final class Ledger {
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
         commits.check(home, tableId, held, NEVER, "the store");
-        removals.stored(home.definition(), version.removedIds(), held);
+        removals.stored(home.definition(), version.removedIds(), held); keyed.stored(home.definition(), version);
     }
 
     /**

@@ -26,7 +26,7 @@ public enum Promise {
     TheRestFinishes,
     FailuresAreExplicit,
     OnlyLiveDataRemains,
-    RestoresAreExact;
+    RestoresAreExact, KeyedRowsHaveOneOrder, OneRowStandsForEachKey;
 
     public AssertionError broken(String how) {
         return new AssertionError(this + ": " + how);

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.TidewaterException;
@@ -103,7 +104,10 @@ public final class Client {
         return tables.create(table, schema, tablets, List.of()).thenApply(Reply.Table::definition);
     }
 
-    public CompletableFuture<List<TableName>> list() {
+    public CompletableFuture<TableDefinition> createTable(TableName table, PrimaryKey.ByName key) {
+return tables.create(table, Rows.KEYED_SCHEMA, List.of(), key).thenApply(Reply.Table::definition); }
+
+public CompletableFuture<List<TableName>> list() {
         return auditors.listings().check(tables::list);
     }
 
@@ -250,8 +254,7 @@ public final class Client {
     private Receipt checked(Receipt receipt, long began, long sealed, long asked) {
         auditors.sawMarks("receipt", receipt.tableId(), asked, receipt.published());
         auditors.ledger().checkpointed(receipt.tableId(), began, sealed, auditors.idsIn(receipt));
-        return receipt;
-    }
+        auditors.readByKey(receipt); return receipt; }
 
     /** Reads a table as a node's scan does: by a plan, and then from the store. Gives the number of rows. */
     public CompletableFuture<Integer> scan(TableName table, boolean baseOnly) {
@@ -259,7 +262,7 @@ public final class Client {
         return ScanPlan.fetch(router, table, baseOnly)
                 .thenCompose(plan -> read(plan).thenApply(read -> {
                     long[] ids = read.version.withRemoved(read.ids);
-                    String tableId = plan.table().definition().id();
+                    String tableId = plan.table().definition().id(); auditors.ledger().keyed().read(plan.table().definition(), read.version, read.ids);
                     if (baseOnly) {
                         auditors.ledger().scannedBase(tableId, began, ids);
                     } else {

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.core.shard.definition.KeyedTables;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.connection.Sessions;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Machines, the network between them and their store, with every check attached. */
 public final class Cluster {
+
+static { System.setProperty(KeyedTables.SWITCH, "true"); }
+
     private static final double QUICK_TASK_MILLIS = 1;
 
     private final World world;

@@ -55,7 +55,9 @@ public final class Holder {
         return table.name();
     }
 
-    public long commits() {
+    public boolean hasKey() { return table.primaryKey() != null; }
+
+public long commits() {
         return writer.commits();
     }
 

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param stamps one for each of the files
  * @param removed the rows that this version or an ancestor has dropped, so that the checks can account for every row
  * @param history the keys of dropped files that wait for their purge
+ * @param keys empty unless the table has a primary key
  */
 public record Metadata(
         String tableId,
@@ -28,7 +29,7 @@ public record Metadata(
         List<Stamped> stamps,
         List<Removed> removed,
         List<String> history,
-        Position position) {
+        Position position, ToyKeys keys) {
     /** The rows of one dropped file. */
     public record Removed(long[] ids, Stamped stamps) {}
 

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.lake;
 
+import io.tidewater.api.table.PrimaryKey;
+import java.util.SplittableRandom;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Field;
@@ -25,7 +27,10 @@ public final class Rows {
     /** For rows that expire. Each one's time is {@link #timeOf} its id. */
     public static final Schema TIMED_SCHEMA = Schema.parse("id long not null, at timestamptz not null");
 
-    /** What a row with a wrong value is reduced to. No writer sends it. */
+    /** For a table with a primary key. Its rows share a few keys. */
+public static final Schema KEYED_SCHEMA = Schema.parse("id long, width int, key long, version long");
+
+/** What a row with a wrong value is reduced to. No writer sends it. */
     public static final long DAMAGED = -1;
 
     private static final int BALLAST_BYTES = 16 << 10;
@@ -36,7 +41,16 @@ public final class Rows {
         return schema.addColumn("column " + schema.highestId() + " by " + author, Type.LONG);
     }
 
-    public static Instant timeOf(long id) {
+    public static long keyOf(long id) { return new SplittableRandom(id).nextInt(12); }
+
+public static long versionOf(long id) { return new SplittableRandom(~id).nextInt(4); }
+
+/** Whether the row deletes its key. */
+public static boolean deletes(PrimaryKey key, long id) { return key.deleteFieldId() != null && isMarker(id); }
+
+private static boolean isMarker(long id) { return id % 5 == 0; }
+
+public static Instant timeOf(long id) {
         return Instant.ofEpochMilli(Host.FIRST_WALL_MILLIS).plusSeconds(id);
     }
 
@@ -117,10 +131,13 @@ public final class Rows {
 
     /** A writer that knows the width to be optional gives every third row nothing but its id. */
     private static boolean mayBeBlank(Schema schema, long id) {
-        return !schema.field(1).required() && id % 3 == 0;
+        return !schema.field(1).required() && schema.indexOf("key") < 0 && id % 3 == 0;
     }
 
-    private static @Nullable Long valueOf(long id, int width, Field column) {
-        return column.id() <= width ? Long.valueOf(id * 31 + column.id() - 1) : null;
+    private static @Nullable Object valueOf(long id, int width, Field column) { return switch (column.name()) {
+case "key" -> keyOf(id);
+case "version" -> versionOf(id);
+case PrimaryKey.DELETE_COLUMN -> isMarker(id);
+default -> column.id() <= width ? Long.valueOf(id * 31 + column.id() - 1) : null; };
     }
 }

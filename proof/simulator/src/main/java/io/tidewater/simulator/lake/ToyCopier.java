@@ -55,7 +55,7 @@ public final class ToyCopier implements BaseCopier {
                                 kept.stream().map(old.stamps()::get).toList(),
                                 old.removed(),
                                 List.of(),
-                                old.position())
+                                old.position(), old.keys())
                         .encode();
                 String key = target.keyFor(base.metadataKey())
                         .replace(

@@ -128,7 +128,8 @@ public final class ToyLake implements Lake {
                         keyPrefix + (effort == Effort.COPY ? RAW : "") + "d" + files.size() + DATA_SUFFIX,
                         dataFileOf(part));
                 uploads.add(upload);
-                files.add(new DataFile(upload.key(), part.length, upload.bytes().length, new byte[0]));
+                // The real lake too has a pass's keys before its files are stored.
+files.add(new DataFile(upload.key(), part.length, upload.bytes().length, table.primaryKey() == null ? new byte[0] : upload.bytes()));
             }
         }
         return ids.length % 2 == 0
@@ -151,7 +152,7 @@ public final class ToyLake implements Lake {
                                 List.of(),
                                 List.of(),
                                 List.of(),
-                                Timeline.FIRST.position(table)),
+                                Timeline.FIRST.position(table), ToyKeys.NONE),
                         Timeline.FIRST,
                         keyPrefix,
                         List.of()),
@@ -173,7 +174,8 @@ public final class ToyLake implements Lake {
                     var stamps = new ArrayList<>(before.stamps());
                     var obsolete = new ArrayList<String>();
                     long sequence = before.sequence() + 1;
-                    Consumer<DataFile> add = file -> {
+                    LongStream.Builder newIds = LongStream.builder();
+Consumer<DataFile> add = file -> { Arrays.stream(idsIn(file.details())).forEach(newIds);
                         files.add(file.key());
                         stamps.add(Metadata.Stamped.of(Stamps.of(sequence, file.rows())));
                     };
@@ -228,6 +230,8 @@ public final class ToyLake implements Lake {
                         }
                     }
                     obsolete.add(parent.metadataKey());
+long[] removedIds = removed.stream().skip(before.removed().size()).flatMapToLong(file -> Arrays.stream(file.ids())).toArray();
+ToyKeys keys = table.primaryKey() == null ? ToyKeys.NONE : before.keys().after(table.primaryKey(), removedIds, newIds.build().toArray());
                     boolean appends = change instanceof TableChange.Append || change instanceof TableChange.Commit;
                     Timeline timeline = appends ? parent.timeline().at(sequence) : parent.timeline();
                     Version made = version(
@@ -240,19 +244,15 @@ public final class ToyLake implements Lake {
                                     stamps,
                                     removed,
                                     history,
-                                    timeline.position(table)),
+                                    timeline.position(table), keys),
                             timeline,
                             outdated ? keyPrefix + OUTDATED : keyPrefix,
                             obsolete);
-                    long removedRows = removed.stream()
-                            .skip(before.removed().size())
-                            .mapToLong(file -> file.ids().length)
-                            .sum();
+                    
                     return new Version(
                             made.base().purgedAt(history.isEmpty() ? null : purgeAt),
                             made.uploads(),
-                            obsolete,
-                            removedRows);
+                            obsolete, removedIds.length);
                 }));
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.api.table.PrimaryKey;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -216,7 +218,7 @@ final class Workload {
                         action,
                         client,
                         table,
-                        client.createTable(table, dice.pick(List.of(1, 1, 2, 3, 4))),
+                        create(client, table),
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case LIST -> track(action, client, table, client.list());
             case ADD_COLUMN -> track(action, client, table, client.changeColumns(table));
@@ -237,7 +239,14 @@ final class Workload {
         }
     }
 
-    private void open(Client client, TableName table) {
+    /** A third of the tables have a primary key, in each of its three modes, unless the cluster begins below the level of keys. */
+private CompletableFuture<TableDefinition> create(Client client, TableName table) {
+int tablets = dice.pick(List.of(1, 1, 2, 3, 4));
+int kind = Math.floorMod(table.toString().hashCode(), 9);
+return upgraded || kind >= 3 ? client.createTable(table, tablets) : client.createTable(table, new PrimaryKey.ByName(List.of("key"), kind == 1 ? "version" : null, kind == 2));
+}
+
+private void open(Client client, TableName table) {
         // Few names, so that writers often preempt each other.
         String stream = cluster.auditors().ledger().losses().streamName(table, dice.between(0, 3));
         CompletableFuture<Client.Writer> opened = client.open(table, stream);
@@ -336,7 +345,7 @@ final class Workload {
         }
         Idle idle = dice.chance(0.5) ? holders.getLast() : dice.pick(holders);
         holders.remove(idle);
-        if (kind == Action.REPLACE) {
+        if (kind == Action.REPLACE && !idle.holder.hasKey()) {
             track(Action.COMMIT, idle.client, idle.holder.table(), idle.openedAt, replace(idle), _ -> {
                 world.coverage().count("rows were replaced");
                 rest(idle);
