@@ -7,7 +7,6 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Levels;
-import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
@@ -131,9 +130,9 @@ public final class IcebergLake implements Lake {
         level = current;
     }
 
-    /** Has the commits of tables with a primary key count their memory in this pool. */
-    public void resolveKeysIn(MemoryPool pool) {
-        primaryKeys.leaseFrom(pool);
+    /** For the node to give it a share of its memory, and a disk. */
+    public PrimaryKeys primaryKeys() {
+        return primaryKeys;
     }
 
     /** Has scans read files from memory for a moment after they are made. */

@@ -133,7 +133,7 @@ class DrawnKeysTest {
                 table.changeOwner();
                 if (random.nextBoolean()) {
                     // So little that a commit takes several sweeps.
-                    table.lake.resolveKeysIn(MemoryPool.of(1 << 10));
+                    table.lake.primaryKeys().leaseFrom(MemoryPool.of(1 << 10));
                 }
             }
             case 9 -> {

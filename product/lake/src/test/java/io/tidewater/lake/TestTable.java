@@ -65,6 +65,7 @@ final class TestTable {
     BaseTable base;
     long nowMillis = 1_800_000_000_000L;
     long rewrittenRows;
+    long cacheBytes = IcebergLake.DEFAULT_CACHE_BYTES;
     Effort effort = Effort.COMPRESS;
     private Duration history = History.DEFAULT_KEEP;
 
@@ -100,8 +101,7 @@ final class TestTable {
 
     /** Forgets all that is cached. */
     void changeOwner() {
-        lake = new IcebergLake(
-                store, Runnable::run, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES, history);
+        lake = new IcebergLake(store, Runnable::run, Runnable::run, Runnable::run, decoding, cacheBytes, history);
         lake.followLevel(() -> Levels.NEWEST);
     }
 
@@ -177,8 +177,12 @@ final class TestTable {
     }
 
     void appendBlocks(List<Block> blocks) {
+        commit(mergeOf(blocks));
+    }
+
+    Merge mergeOf(List<Block> blocks) {
         long generation = merged.merge(0, 1L, Long::sum);
-        commit(new Merge(0, generation, generation, join(blocks)));
+        return new Merge(0, generation, generation, join(blocks));
     }
 
     void commit(Merge... merges) {

@@ -22,6 +22,7 @@ import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.cache.DiskPackCache;
 import io.tidewater.server.cache.DiskWrittenPositions;
+import io.tidewater.server.cache.KeyDisk;
 import io.tidewater.server.calls.CallsApi;
 import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
@@ -238,7 +239,9 @@ public final class NodeServer implements AutoCloseable {
                         RowFormats::decode)
                 .with(writtenPositions);
         lake.followLevel(env.level()::current);
-        lake.resolveKeysIn(memory.pool(MemoryUse.KEYS));
+        lake.primaryKeys().leaseFrom(memory.pool(MemoryUse.KEYS));
+        lake.primaryKeys()
+                .spillTo(own(new KeyDisk(directory.resolve("keys"), () -> settings.get(Options.CACHE_SIZE) / 4)));
         node = new Node(address, settings.protocol(), memory, env);
         phases.ended("wiring");
         node.start().join();

@@ -3,9 +3,6 @@ package io.tidewater.cli.backup;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.BatchCodec;
-import io.tidewater.api.rows.BatchDigest;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.SchemaStep;
@@ -39,12 +36,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,24 +224,16 @@ final class TableRestore {
 
     /** No count or position tells: a job may have written beside the restore, and as many rows may have been deleted. */
     private boolean holdsJustTheRowsOf(OneTable source) {
-        var difference = new AtomicLong();
-        source.forEachBatch(batch -> difference.addAndGet(hashInAnyOrder(batch)));
+        var backedUp = new RowSum(source.image().definition().primaryKey());
+        var held = new RowSum(null);
+        source.forEachBatch(backedUp::add);
         try (Scan scan = session.scans().read(target, ScanRequest.all(), session::await)) {
             if (!scan.schema().equals(source.image().definition().schema())) {
                 return false;
             }
-            scan.forEach(batch -> difference.addAndGet(-hashInAnyOrder(batch)));
+            scan.forEach(held::add);
         }
-        return difference.get() == 0;
-    }
-
-    private static long hashInAnyOrder(RowBatch rows) {
-        return IntStream.range(0, rows.rowCount())
-                .mapToLong(row -> BatchDigest.of(rows.schema(), BatchCodec.encode(rows.slice(row, row + 1)))
-                        .all())
-                // A digest adds up its values' hashes, so unmixed it would miss two rows that have swapped a value.
-                .map(digest -> new SplittableRandom(digest).nextLong())
-                .sum();
+        return held.value() == backedUp.value();
     }
 
     private static long rowsCountedByWriters(TableImage table) {

@@ -1,11 +1,11 @@
 package io.tidewater.client.table;
 
-import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
@@ -47,10 +47,13 @@ public final class Tables {
     }
 
     /** The same for a table with a primary key. Nodes refuse it for now. */
-public CompletableFuture<Reply.Table> create(TableName table, Schema schema, List<String> partitionBy, PrimaryKey.ByName key) {
-return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), schema, 1, partitionBy, null, null, null, key)); }
+    public CompletableFuture<Reply.Table> create(
+            TableName table, Schema schema, List<String> partitionBy, PrimaryKey.ByName key) {
+        return caller.call(
+                new Call.CreateTable(table, Ids.draw(scheduler), schema, 1, partitionBy, null, null, null, key));
+    }
 
-/** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
+    /** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
     public CompletableFuture<Reply.Table> createLike(
             TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
         return caller.call(new Call.CreateTable(

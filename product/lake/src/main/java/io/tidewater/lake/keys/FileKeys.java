@@ -5,6 +5,9 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.PrimaryKey;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.Iterator;
 
@@ -64,14 +67,35 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
         return at;
     }
 
+    /** As the node's disk keeps them. Only this process can read that, since its hashes have a secret. */
+    byte[] encode() {
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(encodedBytes())).order(ByteOrder.nativeOrder());
+        bytes.asLongBuffer().put(low).put(high).put(versions).put(deletes.toLongArray());
+        return bytes.array();
+    }
+
+    /** Fills blank keys with what {@link #encode} gave. */
+    FileKeys decode(byte[] encoded) {
+        LongBuffer numbers =
+                ByteBuffer.wrap(encoded).order(ByteOrder.nativeOrder()).asLongBuffer();
+        deletes.or(BitSet.valueOf(numbers.get(low).get(high).get(versions)));
+        return this;
+    }
+
+    static long encodedBytes(long rows, int rowBytes) {
+        return rows * rowBytes + Long.BYTES * Math.ceilDiv(rows, Long.SIZE);
+    }
+
+    long encodedBytes() {
+        return encodedBytes(rows(), Long.BYTES * (1 + Integer.signum(high.length) + Integer.signum(versions.length)));
+    }
+
     int rows() {
         return low.length;
     }
 
     int heapBytes() {
-        return (int) Math.min(
-                Integer.MAX_VALUE,
-                300 + Long.BYTES * ((long) low.length + high.length + versions.length) + deletes.size() / Byte.SIZE);
+        return (int) Math.min(Integer.MAX_VALUE, 300 + encodedBytes());
     }
 
     /** A file keeps the names and types that its columns had when it was written. */

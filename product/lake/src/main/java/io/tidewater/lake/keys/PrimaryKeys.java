@@ -9,6 +9,7 @@ import io.tidewater.core.memory.Budget;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.PackCache;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.deletes.DeleteFiles;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +69,11 @@ public final class PrimaryKeys {
                 deletes,
                 keys);
         this.resolving = new Resolver.Resources(keys, Budget.of(MemoryUse.KEYS, 0), executor);
+    }
+
+    /** Lets the keys that do not fit in memory go to a disk. That is opened when it is first needed. */
+    public void spillTo(Supplier<PackCache> disk) {
+        lake.keys().spillTo(disk);
     }
 
     /** From now on each commit leases its memory from this pool, and waits if that has none. */

@@ -1,7 +1,5 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.shard.state.Tablet;
-import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
@@ -11,7 +9,9 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.repair.loss.Repair;
+import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -145,15 +145,17 @@ public final class Auditors {
     }
 
     /** Holds what a reader of this receipt would get against a plain map, if its table has a primary key. */
-public void readByKey(Receipt receipt) {
-Tablet home = history.tablet(receipt.table(), 0);
-if (home != null && home.definition().id().equals(receipt.tableId()) && home.definition().primaryKey() != null) {
-Metadata version = archive.version(versionKeyOf(receipt));
-ledger.keyed().read(home.definition(), version, archive.idsIn(version.files()));
-}
-}
+    public void readByKey(Receipt receipt) {
+        Tablet home = history.tablet(receipt.table(), 0);
+        if (home != null
+                && home.definition().id().equals(receipt.tableId())
+                && home.definition().primaryKey() != null) {
+            Metadata version = archive.version(versionKeyOf(receipt));
+            ledger.keyed().read(home.definition(), version, archive.idsIn(version.files()));
+        }
+    }
 
-/** A client has been given these marks, in answer to something that it asked at the step {@code began}. */
+    /** A client has been given these marks, in answer to something that it asked at the step {@code began}. */
     public void sawMarks(String kind, String tableId, long began, List<Long> generations) {
         String what = "the " + kind + " of " + tableId;
         List<Marks> seen = marksSeen.computeIfAbsent(what, _ -> new ArrayList<>());

@@ -12,7 +12,8 @@ public final class Batch {
     final int number;
     final int rows;
     final boolean savesCursor;
-    final Session session; final long sentAt;
+    final Session session;
+    final long sentAt;
     /** The session's last batch with rows. */
     final @Nullable Batch previous;
 
@@ -24,7 +25,8 @@ public final class Batch {
     long readAt = NEVER;
     long readFromBaseAt = NEVER;
 
-    Batch(int number, int rows, boolean savesCursor, Session session, @Nullable Batch previous, long sentAt) { this.sentAt = sentAt;
+    Batch(int number, int rows, boolean savesCursor, Session session, @Nullable Batch previous, long sentAt) {
+        this.sentAt = sentAt;
         this.number = number;
         this.rows = rows;
         this.savesCursor = savesCursor;

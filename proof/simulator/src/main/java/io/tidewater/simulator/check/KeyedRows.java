@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+
 /**
  * Checks the tables that have a primary key. Such a table's rows have one order, which keeps each batch's and each writer's own, and puts
  * a write after all that were acknowledged before it was sent. Every read is what a plain map makes of a prefix of that order.
@@ -65,20 +66,33 @@ public final class KeyedRows {
             } else if (key.keepFirst()) {
                 map.putIfAbsent(Rows.keyOf(step), step);
             } else {
-                map.merge(Rows.keyOf(step), step, (old, next) -> key.versionFieldId() != null && Rows.versionOf(next) < Rows.versionOf(old) ? old : next);
+                map.merge(
+                        Rows.keyOf(step),
+                        step,
+                        (old, next) -> key.versionFieldId() != null && Rows.versionOf(next) < Rows.versionOf(old)
+                                ? old
+                                : next);
             }
         }
-        List<Long> expected = map.values().stream().filter(id -> !Rows.deletes(key, id)).sorted().toList();
-        List<Long> given = Arrays.stream(version.keys().shownAmong(key, ids)).sorted().boxed().toList();
+        List<Long> expected = map.values().stream()
+                .filter(id -> !Rows.deletes(key, id))
+                .sorted()
+                .toList();
+        List<Long> given = Arrays.stream(version.keys().shownAmong(key, ids))
+                .sorted()
+                .boxed()
+                .toList();
         if (!given.equals(expected)) {
-            world.fail(Promise.OneRowStandsForEachKey.broken("a read of " + table.name() + " gave the rows " + given + ", and not " + expected));
+            world.fail(Promise.OneRowStandsForEachKey.broken(
+                    "a read of " + table.name() + " gave the rows " + given + ", and not " + expected));
         }
         world.coverage().count("a table with a key was read");
     }
 
     private void requirePrefix(long[] earlier, long[] later, String holder) {
         if (earlier.length > later.length || !Arrays.equals(earlier, 0, earlier.length, later, 0, earlier.length)) {
-            world.fail(Promise.KeyedRowsHaveOneOrder.broken(holder + " shows that " + Arrays.toString(later) + " does not carry on from " + Arrays.toString(earlier)));
+            world.fail(Promise.KeyedRowsHaveOneOrder.broken(holder + " shows that " + Arrays.toString(later)
+                    + " does not carry on from " + Arrays.toString(earlier)));
         }
     }
 
@@ -91,8 +105,12 @@ public final class KeyedRows {
                 require(i > 0 && order[i - 1] == order[i] - 1, holder + " has the rows of " + batch + " out of order");
                 continue;
             }
-            require(batch.previous == null || seen.contains(batch.previous), holder + " has " + batch + " before " + batch.previous);
-            require(lastSent == null || batch.acknowledgedAt >= lastSent.sentAt, holder + " has " + batch + " after " + lastSent + ", which was sent once it was acknowledged");
+            require(
+                    batch.previous == null || seen.contains(batch.previous),
+                    holder + " has " + batch + " before " + batch.previous);
+            require(
+                    lastSent == null || batch.acknowledgedAt >= lastSent.sentAt,
+                    holder + " has " + batch + " after " + lastSent + ", which was sent once it was acknowledged");
             lastSent = lastSent == null || batch.sentAt > lastSent.sentAt ? batch : lastSent;
             seen.add(batch);
         }

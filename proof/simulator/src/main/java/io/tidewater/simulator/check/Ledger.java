@@ -32,7 +32,8 @@ public final class Ledger {
     private final JobRuns jobs;
     private final Commits commits;
     private final Positions positions;
-    private final Removals removals; private final KeyedRows keyed;
+    private final Removals removals;
+    private final KeyedRows keyed;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
@@ -45,16 +46,19 @@ public final class Ledger {
         this.losses = new Losses(world);
         this.commits = new Commits(world, this);
         this.positions = new Positions(world, losses);
-        this.removals = new Removals(world, this); this.keyed = new KeyedRows(world, this);
+        this.removals = new Removals(world, this);
+        this.keyed = new KeyedRows(world, this);
     }
 
     public Removals removals() {
         return removals;
     }
 
-    public KeyedRows keyed() { return keyed; }
+    public KeyedRows keyed() {
+        return keyed;
+    }
 
-Batch batchOf(long rowId) {
+    Batch batchOf(long rowId) {
         return batches.get((int) (rowId / MOST_ROWS));
     }
 
@@ -135,7 +139,8 @@ Batch batchOf(long rowId) {
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
         commits.check(home, tableId, held, NEVER, "the store");
-        removals.stored(home.definition(), version.removedIds(), held); keyed.stored(home.definition(), version);
+        removals.stored(home.definition(), version.removedIds(), held);
+        keyed.stored(home.definition(), version);
     }
 
     /**

@@ -26,7 +26,9 @@ public enum Promise {
     TheRestFinishes,
     FailuresAreExplicit,
     OnlyLiveDataRemains,
-    RestoresAreExact, KeyedRowsHaveOneOrder, OneRowStandsForEachKey;
+    RestoresAreExact,
+    KeyedRowsHaveOneOrder,
+    OneRowStandsForEachKey;
 
     public AssertionError broken(String how) {
         return new AssertionError(this + ": " + how);

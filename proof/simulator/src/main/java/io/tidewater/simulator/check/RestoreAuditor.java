@@ -1,6 +1,5 @@
 package io.tidewater.simulator.check;
 
-import java.util.stream.LongStream;
 import io.tidewater.api.job.JobName;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.StreamState;
@@ -44,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,8 @@ public final class RestoreAuditor {
             require(found == staged.rows(), staged + " was restored with " + found + " rows");
             world.coverage().count("a staged batch was restored");
         }
-        var unmerged = new ArrayList<Long>(); boolean published = true;
+        var unmerged = new ArrayList<Long>();
+        boolean published = true;
         for (Tablet tablet : tablets) {
             long inBase = home.home().published().get(tablet.index());
             published &= inBase == tablet.generations().sealedThrough();
@@ -153,17 +154,26 @@ public final class RestoreAuditor {
             for (Generation generation : tablet.generations().unmerged()) {
                 List<CheckedRange> ranges =
                         generation.packed().stream().map(this::read).toList();
-                Arrays.stream(Rows.idsOf(UnmergedRows.batches(table, generation, ranges, new ToyBlocks()))).forEach(unmerged::add);
+                Arrays.stream(Rows.idsOf(UnmergedRows.batches(table, generation, ranges, new ToyBlocks())))
+                        .forEach(unmerged::add);
             }
         }
         files.forEach(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))).forEach(rows::add));
         rows.addAll(unmerged);
-if (table.primaryKey() != null) {
-Metadata base = Metadata.decode(bytesOf(home.home().base().metadataKey()));
-LongStream merged = files.stream().skip(base.files().size()).flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))));
-ledger.keyed().restored(Stream.of(Arrays.stream(base.keys().order()), merged, unmerged.stream().mapToLong(id -> id)).flatMapToLong(ids -> ids).toArray());
-}
-List<StreamState> streams = tablets.stream()
+        if (table.primaryKey() != null) {
+            Metadata base = Metadata.decode(bytesOf(home.home().base().metadataKey()));
+            LongStream merged = files.stream()
+                    .skip(base.files().size())
+                    .flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))));
+            ledger.keyed()
+                    .restored(Stream.of(
+                                    Arrays.stream(base.keys().order()),
+                                    merged,
+                                    unmerged.stream().mapToLong(id -> id))
+                            .flatMapToLong(ids -> ids)
+                            .toArray());
+        }
+        List<StreamState> streams = tablets.stream()
                 .flatMap(tablet -> tablet.streams().states().stream())
                 .toList();
         return new Table(table.id(), rows.stream().sorted().toList(), streams, published);

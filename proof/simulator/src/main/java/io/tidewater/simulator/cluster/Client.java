@@ -1,6 +1,5 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.TidewaterException;
@@ -8,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -105,9 +105,10 @@ public final class Client {
     }
 
     public CompletableFuture<TableDefinition> createTable(TableName table, PrimaryKey.ByName key) {
-return tables.create(table, Rows.KEYED_SCHEMA, List.of(), key).thenApply(Reply.Table::definition); }
+        return tables.create(table, Rows.KEYED_SCHEMA, List.of(), key).thenApply(Reply.Table::definition);
+    }
 
-public CompletableFuture<List<TableName>> list() {
+    public CompletableFuture<List<TableName>> list() {
         return auditors.listings().check(tables::list);
     }
 
@@ -254,7 +255,9 @@ public CompletableFuture<List<TableName>> list() {
     private Receipt checked(Receipt receipt, long began, long sealed, long asked) {
         auditors.sawMarks("receipt", receipt.tableId(), asked, receipt.published());
         auditors.ledger().checkpointed(receipt.tableId(), began, sealed, auditors.idsIn(receipt));
-        auditors.readByKey(receipt); return receipt; }
+        auditors.readByKey(receipt);
+        return receipt;
+    }
 
     /** Reads a table as a node's scan does: by a plan, and then from the store. Gives the number of rows. */
     public CompletableFuture<Integer> scan(TableName table, boolean baseOnly) {
@@ -262,7 +265,8 @@ public CompletableFuture<List<TableName>> list() {
         return ScanPlan.fetch(router, table, baseOnly)
                 .thenCompose(plan -> read(plan).thenApply(read -> {
                     long[] ids = read.version.withRemoved(read.ids);
-                    String tableId = plan.table().definition().id(); auditors.ledger().keyed().read(plan.table().definition(), read.version, read.ids);
+                    String tableId = plan.table().definition().id();
+                    auditors.ledger().keyed().read(plan.table().definition(), read.version, read.ids);
                     if (baseOnly) {
                         auditors.ledger().scannedBase(tableId, began, ids);
                     } else {

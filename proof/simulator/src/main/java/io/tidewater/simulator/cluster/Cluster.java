@@ -1,6 +1,5 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.core.shard.definition.KeyedTables;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.connection.Sessions;
@@ -12,6 +11,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.shard.definition.KeyedTables;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Hardware;
 import io.tidewater.simulator.world.Network;
@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Machines, the network between them and their store, with every check attached. */
 public final class Cluster {
 
-static { System.setProperty(KeyedTables.SWITCH, "true"); }
+    static {
+        System.setProperty(KeyedTables.SWITCH, "true");
+    }
 
     private static final double QUICK_TASK_MILLIS = 1;
 

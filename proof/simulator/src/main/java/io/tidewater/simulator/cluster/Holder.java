@@ -55,9 +55,11 @@ public final class Holder {
         return table.name();
     }
 
-    public boolean hasKey() { return table.primaryKey() != null; }
+    public boolean hasKey() {
+        return table.primaryKey() != null;
+    }
 
-public long commits() {
+    public long commits() {
         return writer.commits();
     }
 

@@ -1,10 +1,10 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.job.JobInput;
 import io.tidewater.api.job.JobState;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
@@ -76,17 +76,25 @@ public final class JobCopy {
                                     Batch batch = ledger.post(table, "for a job", rows);
                                     batches.add(batch);
                                     // With a primary key, the order of a commit's parts matters.
-int first = table.primaryKey() == null ? rows : Math.ceilDiv(rows, 2);
-return Futures.all(Stream.of(Rows.batch(table.schema(), batch.firstId(), first), Rows.batch(table.schema(), batch.firstId() + first, rows - first)).filter(some -> some.rowCount() > 0).map(some -> stage(table, some)).toList());
+                                    int first = table.primaryKey() == null ? rows : Math.ceilDiv(rows, 2);
+                                    return Futures.all(Stream.of(
+                                                    Rows.batch(table.schema(), batch.firstId(), first),
+                                                    Rows.batch(table.schema(), batch.firstId() + first, rows - first))
+                                            .filter(some -> some.rowCount() > 0)
+                                            .map(some -> stage(table, some))
+                                            .toList());
                                 })
                                 .thenAccept(staged -> parts.put(output, staged)))
                         .toList())
                 .thenApply(_ -> () -> send(batches, parts));
     }
 
-    private CompletableFuture<Part> stage(TableDefinition table, RowBatch rows) { PartWriter part = Holder.libraryOf(client).stage(table); return part.append(rows).thenCompose(_ -> part.finish()); }
+    private CompletableFuture<Part> stage(TableDefinition table, RowBatch rows) {
+        PartWriter part = Holder.libraryOf(client).stage(table);
+        return part.append(rows).thenCompose(_ -> part.finish());
+    }
 
-private CompletableFuture<Long> send(List<Batch> batches, Map<TableName, List<Part>> parts) {
+    private CompletableFuture<Long> send(List<Batch> batches, Map<TableName, List<Part>> parts) {
         JobHandle handle = run.handle();
         var positions = new TreeMap<TableName, JobInput>();
         Stream.concat(run.state().inputs().stream(), handle.inputs().stream())

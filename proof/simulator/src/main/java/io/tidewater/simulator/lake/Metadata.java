@@ -29,7 +29,8 @@ public record Metadata(
         List<Stamped> stamps,
         List<Removed> removed,
         List<String> history,
-        Position position, ToyKeys keys) {
+        Position position,
+        ToyKeys keys) {
     /** The rows of one dropped file. */
     public record Removed(long[] ids, Stamped stamps) {}
 

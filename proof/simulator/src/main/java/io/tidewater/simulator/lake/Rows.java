@@ -1,16 +1,16 @@
 package io.tidewater.simulator.lake;
 
-import io.tidewater.api.table.PrimaryKey;
-import java.util.SplittableRandom;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.simulator.world.Host;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +28,9 @@ public final class Rows {
     public static final Schema TIMED_SCHEMA = Schema.parse("id long not null, at timestamptz not null");
 
     /** For a table with a primary key. Its rows share a few keys. */
-public static final Schema KEYED_SCHEMA = Schema.parse("id long, width int, key long, version long");
+    public static final Schema KEYED_SCHEMA = Schema.parse("id long, width int, key long, version long");
 
-/** What a row with a wrong value is reduced to. No writer sends it. */
+    /** What a row with a wrong value is reduced to. No writer sends it. */
     public static final long DAMAGED = -1;
 
     private static final int BALLAST_BYTES = 16 << 10;
@@ -41,16 +41,24 @@ public static final Schema KEYED_SCHEMA = Schema.parse("id long, width int, key 
         return schema.addColumn("column " + schema.highestId() + " by " + author, Type.LONG);
     }
 
-    public static long keyOf(long id) { return new SplittableRandom(id).nextInt(12); }
+    public static long keyOf(long id) {
+        return new SplittableRandom(id).nextInt(12);
+    }
 
-public static long versionOf(long id) { return new SplittableRandom(~id).nextInt(4); }
+    public static long versionOf(long id) {
+        return new SplittableRandom(~id).nextInt(4);
+    }
 
-/** Whether the row deletes its key. */
-public static boolean deletes(PrimaryKey key, long id) { return key.deleteFieldId() != null && isMarker(id); }
+    /** Whether the row deletes its key. */
+    public static boolean deletes(PrimaryKey key, long id) {
+        return key.deleteFieldId() != null && isMarker(id);
+    }
 
-private static boolean isMarker(long id) { return id % 5 == 0; }
+    private static boolean isMarker(long id) {
+        return id % 5 == 0;
+    }
 
-public static Instant timeOf(long id) {
+    public static Instant timeOf(long id) {
         return Instant.ofEpochMilli(Host.FIRST_WALL_MILLIS).plusSeconds(id);
     }
 
@@ -134,10 +142,12 @@ public static Instant timeOf(long id) {
         return !schema.field(1).required() && schema.indexOf("key") < 0 && id % 3 == 0;
     }
 
-    private static @Nullable Object valueOf(long id, int width, Field column) { return switch (column.name()) {
-case "key" -> keyOf(id);
-case "version" -> versionOf(id);
-case PrimaryKey.DELETE_COLUMN -> isMarker(id);
-default -> column.id() <= width ? Long.valueOf(id * 31 + column.id() - 1) : null; };
+    private static @Nullable Object valueOf(long id, int width, Field column) {
+        return switch (column.name()) {
+            case "key" -> keyOf(id);
+            case "version" -> versionOf(id);
+            case PrimaryKey.DELETE_COLUMN -> isMarker(id);
+            default -> column.id() <= width ? Long.valueOf(id * 31 + column.id() - 1) : null;
+        };
     }
 }

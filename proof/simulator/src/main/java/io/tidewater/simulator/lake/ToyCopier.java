@@ -55,7 +55,8 @@ public final class ToyCopier implements BaseCopier {
                                 kept.stream().map(old.stamps()::get).toList(),
                                 old.removed(),
                                 List.of(),
-                                old.position(), old.keys())
+                                old.position(),
+                                old.keys())
                         .encode();
                 String key = target.keyFor(base.metadataKey())
                         .replace(

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * What a version of a {@link ToyLake} table with a primary key knows. Its files keep every row, so that the checks can account for each.
  * Keys are resolved in whatever order the node hands the rows over, which is what a simulated run puts to the test.
@@ -23,15 +24,21 @@ public record ToyKeys(long[] steps, long[] standing) {
         var stand = new ArrayList<>(Arrays.stream(standing).boxed().toList());
         Arrays.stream(removed).boxed().forEach(stand::remove);
         for (long id : added) {
-            Optional<Long> rival = stand.stream().filter(other -> Rows.keyOf(other) == Rows.keyOf(id)).findAny();
-            boolean loses = rival.isPresent() && (key.keepFirst() || (key.versionFieldId() != null && Rows.versionOf(rival.get()) > Rows.versionOf(id)));
+            Optional<Long> rival = stand.stream()
+                    .filter(other -> Rows.keyOf(other) == Rows.keyOf(id))
+                    .findAny();
+            boolean loses = rival.isPresent()
+                    && (key.keepFirst()
+                            || (key.versionFieldId() != null && Rows.versionOf(rival.get()) > Rows.versionOf(id)));
             if (!loses) {
                 rival.ifPresent(stand::remove);
                 stand.add(id);
             }
         }
         return new ToyKeys(
-                Stream.of(Arrays.stream(steps), Arrays.stream(removed).map(id -> ~id), Arrays.stream(added)).flatMapToLong(ids -> ids).toArray(),
+                Stream.of(Arrays.stream(steps), Arrays.stream(removed).map(id -> ~id), Arrays.stream(added))
+                        .flatMapToLong(ids -> ids)
+                        .toArray(),
                 stand.stream().mapToLong(id -> id).toArray());
     }
 

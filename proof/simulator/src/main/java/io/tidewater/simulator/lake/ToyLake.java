@@ -129,7 +129,11 @@ public final class ToyLake implements Lake {
                         dataFileOf(part));
                 uploads.add(upload);
                 // The real lake too has a pass's keys before its files are stored.
-files.add(new DataFile(upload.key(), part.length, upload.bytes().length, table.primaryKey() == null ? new byte[0] : upload.bytes()));
+                files.add(new DataFile(
+                        upload.key(),
+                        part.length,
+                        upload.bytes().length,
+                        table.primaryKey() == null ? new byte[0] : upload.bytes()));
             }
         }
         return ids.length % 2 == 0
@@ -152,7 +156,8 @@ files.add(new DataFile(upload.key(), part.length, upload.bytes().length, table.p
                                 List.of(),
                                 List.of(),
                                 List.of(),
-                                Timeline.FIRST.position(table), ToyKeys.NONE),
+                                Timeline.FIRST.position(table),
+                                ToyKeys.NONE),
                         Timeline.FIRST,
                         keyPrefix,
                         List.of()),
@@ -175,7 +180,8 @@ files.add(new DataFile(upload.key(), part.length, upload.bytes().length, table.p
                     var obsolete = new ArrayList<String>();
                     long sequence = before.sequence() + 1;
                     LongStream.Builder newIds = LongStream.builder();
-Consumer<DataFile> add = file -> { Arrays.stream(idsIn(file.details())).forEach(newIds);
+                    Consumer<DataFile> add = file -> {
+                        Arrays.stream(idsIn(file.details())).forEach(newIds);
                         files.add(file.key());
                         stamps.add(Metadata.Stamped.of(Stamps.of(sequence, file.rows())));
                     };
@@ -230,8 +236,17 @@ Consumer<DataFile> add = file -> { Arrays.stream(idsIn(file.details())).forEach(
                         }
                     }
                     obsolete.add(parent.metadataKey());
-long[] removedIds = removed.stream().skip(before.removed().size()).flatMapToLong(file -> Arrays.stream(file.ids())).toArray();
-ToyKeys keys = table.primaryKey() == null ? ToyKeys.NONE : before.keys().after(table.primaryKey(), removedIds, newIds.build().toArray());
+                    long[] removedIds = removed.stream()
+                            .skip(before.removed().size())
+                            .flatMapToLong(file -> Arrays.stream(file.ids()))
+                            .toArray();
+                    ToyKeys keys = table.primaryKey() == null
+                            ? ToyKeys.NONE
+                            : before.keys()
+                                    .after(
+                                            table.primaryKey(),
+                                            removedIds,
+                                            newIds.build().toArray());
                     boolean appends = change instanceof TableChange.Append || change instanceof TableChange.Commit;
                     Timeline timeline = appends ? parent.timeline().at(sequence) : parent.timeline();
                     Version made = version(
@@ -244,15 +259,17 @@ ToyKeys keys = table.primaryKey() == null ? ToyKeys.NONE : before.keys().after(t
                                     stamps,
                                     removed,
                                     history,
-                                    timeline.position(table), keys),
+                                    timeline.position(table),
+                                    keys),
                             timeline,
                             outdated ? keyPrefix + OUTDATED : keyPrefix,
                             obsolete);
-                    
+
                     return new Version(
                             made.base().purgedAt(history.isEmpty() ? null : purgeAt),
                             made.uploads(),
-                            obsolete, removedIds.length);
+                            obsolete,
+                            removedIds.length);
                 }));
     }
 

@@ -1,9 +1,9 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.api.table.PrimaryKey;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.PrimaryKey;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.simulator.check.Batch;
@@ -240,13 +240,16 @@ final class Workload {
     }
 
     /** A third of the tables have a primary key, in each of its three modes, unless the cluster begins below the level of keys. */
-private CompletableFuture<TableDefinition> create(Client client, TableName table) {
-int tablets = dice.pick(List.of(1, 1, 2, 3, 4));
-int kind = Math.floorMod(table.toString().hashCode(), 9);
-return upgraded || kind >= 3 ? client.createTable(table, tablets) : client.createTable(table, new PrimaryKey.ByName(List.of("key"), kind == 1 ? "version" : null, kind == 2));
-}
+    private CompletableFuture<TableDefinition> create(Client client, TableName table) {
+        int tablets = dice.pick(List.of(1, 1, 2, 3, 4));
+        int kind = Math.floorMod(table.toString().hashCode(), 9);
+        return upgraded || kind >= 3
+                ? client.createTable(table, tablets)
+                : client.createTable(
+                        table, new PrimaryKey.ByName(List.of("key"), kind == 1 ? "version" : null, kind == 2));
+    }
 
-private void open(Client client, TableName table) {
+    private void open(Client client, TableName table) {
         // Few names, so that writers often preempt each other.
         String stream = cluster.auditors().ledger().losses().streamName(table, dice.between(0, 3));
         CompletableFuture<Client.Writer> opened = client.open(table, stream);
