@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -23,6 +26,9 @@ final class LoadRehearsal {
             Map.of("pack-interval", "2s", "sweep-interval", "2s", "pack-retention", "5s");
 
     private static final int BURSTS_BEFORE_THE_KILL = 4;
+
+    /** The survivor is frozen this long, so it wakes to what a restarted node meets: logs to replay, a crowd and a backlog. */
+    private static final Duration OUTAGE = Duration.ofSeconds(3);
 
     private LoadRehearsal() {}
 
@@ -41,7 +47,10 @@ final class LoadRehearsal {
         var bursts = new AtomicInteger();
         Report report = Bench.run(options, line -> {
             if (line.contains("clients arrive") && bursts.incrementAndGet() == BURSTS_BEFORE_THE_KILL) {
+                cluster.node(0).pause();
                 cluster.node(1).kill();
+                CompletableFuture.delayedExecutor(OUTAGE.toMillis(), TimeUnit.MILLISECONDS)
+                        .execute(cluster.node(0)::resume);
             }
         });
         if (!report.passed()) {
