@@ -33,13 +33,17 @@ final class WarmUp implements AutoCloseable {
     /** In the units of a shard's load. It keeps about one core busy. */
     private static final long LEAST_LOAD = 60_000_000;
 
-    /** The JVM first considers optimizing a method at its 2,048th call. */
+    /** Enough for code that runs once for each checkpoint to be optimized, with calls to spare. */
     private static final int BURSTS = 21;
 
     /** A node that is short of cores gives up the rest of its practice after this. */
     private static final Duration LONGEST_PRACTICE = Duration.ofSeconds(10);
 
     private static final Duration LONGEST_COMPILING = Duration.ofSeconds(4);
+
+    /** Not even a hung disk under the scratch cluster keeps a node out of its own cluster for longer. */
+    private static final Duration LONGEST_ABSENCE = Duration.ofSeconds(25);
+
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
     private static final Duration BETWEEN_LOOKS_WHILE_SERVING = Duration.ofSeconds(2);
 
@@ -73,8 +77,14 @@ final class WarmUp implements AutoCloseable {
             }
         });
         earlyPractice = practice;
+        long latest = System.nanoTime() + LONGEST_ABSENCE.toNanos();
         try {
             while (!practice.join(BETWEEN_LOOKS)) {
+                if (System.nanoTime() - latest > 0) {
+                    LOG.warn("Joining without the rest of the warm-up, which has taken too long");
+                    needed.set(true);
+                    break;
+                }
                 Optional<String> trouble = owners.trouble();
                 if (trouble.isPresent()) {
                     LOG.info("Joining without the rest of the warm-up, because {}", trouble.get());

@@ -641,7 +641,7 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Fails if the node should get no requests.
+      summary: Fails if the node should get no requests, or if a rolling restart should not yet stop the next node.
       security: []
       responses:
         '200':
