@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -358,7 +359,7 @@ public final class Placement {
                     .limit(Math.min(missing, 1 + shards.size() / 4))
                     .filter(shard -> !moves.containsKey(shard))
                     .forEach(splits::add);
-        } else if (!mostAreFull && shards.size() < MOST_SHARDS_FACTOR * shardsPerNode * seats.size()) {
+        } else if (!mostAreFull && !mostAreFlooded() && shards.size() < MOST_SHARDS_FACTOR * shardsPerNode * seats.size()) {
             Seat lowest = Collections.min(seats.values(), LOWEST_FIRST);
             double mean =
                     seats.values().stream().mapToDouble(Seat::level).average().orElseThrow();
@@ -373,6 +374,15 @@ public final class Placement {
                 }
             }
         }
+    }
+
+    /** A flood's writers are held back, so it measures less than it is. No node could take a half, and a split stops its node for a while. */
+    private boolean mostAreFlooded() {
+        long flooded = seats.values().stream()
+                .flatMap(seat -> Stream.ofNullable(seat.node.report()))
+                .filter(NodeReport::flooded)
+                .count();
+        return 2 * flooded > seats.size();
     }
 
     private void splitHeavy(Seat seat, Seat lowest, double mean) {

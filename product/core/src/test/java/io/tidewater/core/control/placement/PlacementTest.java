@@ -47,6 +47,7 @@ class PlacementTest {
     private final Map<String, Long> uploads = new HashMap<>();
     private final Map<String, Long> epochs = new HashMap<>();
     private final ShardMap known = new ShardMap(ROOTS);
+    private final Set<String> flooded = new HashSet<>();
     private final Set<String> busy = new HashSet<>();
     private final Set<String> overdue = new HashSet<>();
     private final Map<String, Withheld> withheld = new HashMap<>();
@@ -190,6 +191,21 @@ class PlacementTest {
 
         assertThat(known.isSplit(heavy)).isTrue();
         assertThat(known.shards()).hasSize(ROOTS + 1);
+    }
+
+    @Test
+    void noShardSplitsForItsLoadWhileMostNodesAreFlooded() {
+        growTo(3);
+        flooded.addAll(List.of("n0", "n1"));
+        ShardId heavy = owned.get("n1").getFirst();
+        loadByPosition.put(heavy.start(), CAPACITY / 2);
+        loadByPosition.put(heavy.end() - 1, CAPACITY / 2);
+        settle(true);
+        assertThat(known.isSplit(heavy)).isFalse();
+
+        flooded.remove("n0");
+        settle(true);
+        assertThat(known.isSplit(heavy)).isTrue();
     }
 
     @Test
@@ -565,7 +581,7 @@ class PlacementTest {
         return new NodeReport(
                 map.number(),
                 shards.stream().flatMapToLong(this::loadsIn).sum(),
-                false,
+                flooded.contains(node),
                 !busy.contains(node),
                 withheld.get(node),
                 answers.values().stream()
