@@ -316,6 +316,9 @@ final class NodeController implements Claims.Listener {
 
     private void measure() {
         starvation.tick(loop.nanoTime());
+        if (starvation.isStarved()) {
+            membership.delay().isStarvedBy(starvation.withheld().lowPercent());
+        }
         long[] writeBytes =
                 claims.served().stream().mapToLong(Shard::writeBytes).sorted().toArray();
         storeWaits.tick(

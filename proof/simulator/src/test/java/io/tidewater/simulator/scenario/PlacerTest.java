@@ -295,6 +295,20 @@ class PlacerTest {
     }
 
     @Test
+    void nodesThatAreAllStarvedTakeNoPauseOfTwoSecondsForADeath() {
+        Machine paused = story.owner();
+        story.peersOf(paused).forEach(peer -> peer.crawl(Duration.ofMillis(20), Duration.ofMillis(80)));
+        story.pass(2);
+
+        paused.pause();
+        story.pass(2);
+        paused.wake();
+        story.pass(1);
+
+        assertThat(paused.count(Counters.Count.CLAIMS_LOST)).isZero();
+    }
+
+    @Test
     void withoutTheMapNodesStartAndTakeTheShardsOfAnOwnerAndAStandbyThatBothDied() {
         var outage = story.when(PlacerTest::concernsTheMap, Fate.FAILS);
         Machine fresh = story.cluster.addMachine();

@@ -36,6 +36,14 @@ public final class OwnDelay {
         return lag.hasSpareTime();
     }
 
+    /**
+     * Notes that this node's machine denies it so much of its processor time. Its peers' machines may well do the same, and the
+     * queues here take seconds to show it, in which time a starved peer could pass for a dead one.
+     */
+    public void isStarvedBy(int percent) {
+        slownessNanos = Math.max(slownessNanos, timing.failureTimeout().toNanos() * percent / 100);
+    }
+
     public boolean isLagging() {
         return lag.isLagging();
     }

@@ -359,7 +359,9 @@ public final class Placement {
                     .limit(Math.min(missing, 1 + shards.size() / 4))
                     .filter(shard -> !moves.containsKey(shard))
                     .forEach(splits::add);
-        } else if (!mostAreFull && !mostAreFlooded() && shards.size() < MOST_SHARDS_FACTOR * shardsPerNode * seats.size()) {
+        } else if (!mostAreFull
+                && !mostAreFlooded()
+                && shards.size() < MOST_SHARDS_FACTOR * shardsPerNode * seats.size()) {
             Seat lowest = Collections.min(seats.values(), LOWEST_FIRST);
             double mean =
                     seats.values().stream().mapToDouble(Seat::level).average().orElseThrow();
