@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.lake.commit.BlankVersions;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -170,7 +171,7 @@ public final class IcebergLake implements Lake {
     public CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    var blank = Metadata.blank(table.id(), specs.of(table));
+                    var blank = BlankVersions.of(table, specs.of(table));
                     return commits.first(table, blank, keyPrefix, nowMillis).finish(false);
                 },
                 executor);

@@ -1,5 +1,12 @@
 package io.tidewater.lake;
 
+import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.iceberg.Entries;
+import io.tidewater.lake.iceberg.PartitionSpecs;
+import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.ManifestLists;
+import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
@@ -45,6 +52,7 @@ final class LakeBenchmark {
             case "burst" -> benchmark.burst();
             case "history" -> benchmark.history();
             case "commits" -> benchmark.commits();
+            case "versions" -> benchmark.versions();
             case "reads" -> benchmark.reads();
             case "busy" -> benchmark.busy();
             case "compaction" -> benchmark.compaction();
@@ -153,6 +161,20 @@ final class LakeBenchmark {
                         table.store.objects.get(table.base.metadataKey()).length,
                         table.lake.cachedBytes());
             }
+        }
+    }
+
+    /** The warm cost of creating a table, and of reading one manifest with each reader. */
+    private void versions() {
+        var table = new TestTable(EVENTS, "day(due_at)");
+        Runnable create = () -> table.lake.create(table.definition, "objects/3/7/0-", table.nowMillis);
+        System.out.printf("creating a table: %.0f us%n", bestCpuMicros(() -> repeat(20_000, create)) / 20_000);
+        table.append(events(10));
+        Manifest manifest = ManifestLists.read(table.store.objects.get(table.base.manifestListKey())).getFirst();
+        byte[] bytes = table.store.objects.get(LakeStore.keyIn(manifest.path()));
+        TableSpecs specs = new PartitionSpecs().of(table.definition);
+        for (Entries files : List.of(Manifests.parseAsIceberg(manifest, bytes, specs), Manifests.parse(manifest, bytes, specs))) {
+            System.out.printf("a manifest of one file: %.0f us%n", bestCpuMicros(() -> repeat(10_000, files::withoutStatistics)) / 10_000);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.tidewater.lake;
 
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.port.Lake;
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +74,22 @@ class MetadataTemplateTest {
         assertThat(odd).isEqualTo(lazy);
         assertThat(lazy.snapshots().getLast().summary().get("a")).isNull();
         assertThat(lazy.toJson()).isEqualTo(json);
+    }
+
+    @Test
+    void tablesOfOneShapeShareATemplateButNeitherTheirIdsNorTheirOrders() {
+        TableDefinition plain = table.definition;
+        var other = new TableDefinition(
+                plain.name(), UUID.randomUUID().toString(), 1, plain.schemas(), plain.partitionBy());
+        table.changeOwner();
+
+        for (var each : List.of(plain, other, new DefinitionChange.SortBy(List.of("name")).applyTo(plain, 0), other)) {
+            Lake.Version first = Futures.await(table.lake.create(each, table.nextPrefix(), table.nowMillis));
+            Metadata made = Metadata.parse("k", first.uploads().getFirst().bytes());
+
+            assertThat(made.tableUuid()).isEqualTo(each.id());
+            assertThat(made.defaultSortOrderId()).isEqualTo(each.rules().sorting().id());
+        }
     }
 
     @Test

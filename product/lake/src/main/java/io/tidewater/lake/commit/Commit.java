@@ -108,7 +108,7 @@ public final class Commit {
                 BaseTable parent, TableDefinition table, BiFunction<Metadata, Contents, T> use) {
             return parent.manifestListKey() == null && !cache.holds(parent)
                     ? CompletableFuture.supplyAsync(
-                            () -> use.apply(Metadata.blank(table.id(), specs.of(table)), NO_ROWS), executor)
+                            () -> use.apply(BlankVersions.of(table, specs.of(table)), NO_ROWS), executor)
                     : cache.use(parent, contents -> use.apply(contents.parseMetadata(), contents));
         }
     }

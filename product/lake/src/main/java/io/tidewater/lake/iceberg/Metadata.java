@@ -196,9 +196,18 @@ public record Metadata(
     public Metadata with(String otherLocation, Map<String, String> otherProperties) {
         var properties = new TreeMap<>(otherProperties);
         properties.put(TableProperties.DEFAULT_WRITE_METRICS_MODE, "counts");
+        return with(tableUuid, otherLocation, properties);
+    }
+
+    /** The same metadata for another table. */
+    public Metadata ofTable(String tableId) {
+        return with(tableId, location, properties);
+    }
+
+    private Metadata with(String tableId, String otherLocation, Map<String, String> otherProperties) {
         return new Metadata(
                 formatVersion,
-                tableUuid,
+                tableId,
                 otherLocation,
                 lastSequenceNumber,
                 lastUpdatedMs,
@@ -210,7 +219,7 @@ public record Metadata(
                 lastPartitionId,
                 defaultSortOrderId,
                 sortOrders,
-                properties,
+                otherProperties,
                 currentSnapshotId,
                 refs,
                 snapshots,
