@@ -1,6 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.lake.commit.BlankVersions;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -17,6 +16,7 @@ import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.audit.Auditor;
 import io.tidewater.lake.change.Committer;
+import io.tidewater.lake.commit.BlankVersions;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;

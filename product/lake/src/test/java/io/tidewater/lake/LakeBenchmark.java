@@ -1,12 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.iceberg.Entries;
-import io.tidewater.lake.iceberg.PartitionSpecs;
-import io.tidewater.lake.iceberg.TableSpecs;
-import io.tidewater.lake.iceberg.Manifests;
-import io.tidewater.lake.iceberg.ManifestLists;
-import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
@@ -16,6 +9,13 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.TableChange;
+import io.tidewater.lake.iceberg.Entries;
+import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.ManifestLists;
+import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.PartitionSpecs;
+import io.tidewater.lake.iceberg.TableSpecs;
+import io.tidewater.lake.object.LakeStore;
 import io.tidewater.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -170,11 +170,15 @@ final class LakeBenchmark {
         Runnable create = () -> table.lake.create(table.definition, "objects/3/7/0-", table.nowMillis);
         System.out.printf("creating a table: %.0f us%n", bestCpuMicros(() -> repeat(20_000, create)) / 20_000);
         table.append(events(10));
-        Manifest manifest = ManifestLists.read(table.store.objects.get(table.base.manifestListKey())).getFirst();
+        Manifest manifest = ManifestLists.read(table.store.objects.get(table.base.manifestListKey()))
+                .getFirst();
         byte[] bytes = table.store.objects.get(LakeStore.keyIn(manifest.path()));
         TableSpecs specs = new PartitionSpecs().of(table.definition);
-        for (Entries files : List.of(Manifests.parseAsIceberg(manifest, bytes, specs), Manifests.parse(manifest, bytes, specs))) {
-            System.out.printf("a manifest of one file: %.0f us%n", bestCpuMicros(() -> repeat(10_000, files::withoutStatistics)) / 10_000);
+        for (Entries files :
+                List.of(Manifests.parseAsIceberg(manifest, bytes, specs), Manifests.parse(manifest, bytes, specs))) {
+            System.out.printf(
+                    "a manifest of one file: %.0f us%n",
+                    bestCpuMicros(() -> repeat(10_000, files::withoutStatistics)) / 10_000);
         }
     }
 

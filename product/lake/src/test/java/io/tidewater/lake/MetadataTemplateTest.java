@@ -1,19 +1,19 @@
 package io.tidewater.lake;
 
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.port.Lake;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Lake;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +88,8 @@ class MetadataTemplateTest {
             Metadata made = Metadata.parse("k", first.uploads().getFirst().bytes());
 
             assertThat(made.tableUuid()).isEqualTo(each.id());
-            assertThat(made.defaultSortOrderId()).isEqualTo(each.rules().sorting().id());
+            assertThat(made.defaultSortOrderId())
+                    .isEqualTo(each.rules().sorting().id());
         }
     }
 

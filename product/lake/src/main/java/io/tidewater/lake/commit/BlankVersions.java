@@ -1,9 +1,9 @@
 package io.tidewater.lake.commit;
 
-import io.tidewater.api.table.TableRules;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableRules;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.TableSpecs;
 import java.util.List;

@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 /** The work before time 0: creates a part's tables, gives them any past, and opens its jobs' streams. */
 final class Setup {
     private static final int TABLES_AT_ONCE = 500;
-    private static final int AGED_AT_ONCE = 250;
     private static final int JOBS_AT_ONCE = 250;
     private static final long TABLE_POLL_MILLIS = 200;
 
@@ -47,17 +46,12 @@ final class Setup {
                     table ->
                             create(client, table).thenAccept(reply -> created.put(table.number(), reply.definition())));
             InFlight.map(part.of(plan.inputs()), TABLES_AT_ONCE, input -> create(client, input.output()));
-            InFlight.map(
-                    ownTables(jobs).stream()
-                            .filter(table -> table.pastRows() > 0)
-                            .toList(),
-                    AGED_AT_ONCE,
-                    table -> new Ageing(
-                                    client,
-                                    dataset,
-                                    table,
-                                    requireNonNull(table.group().past()))
-                            .run(requireNonNull(created.get(table.number()))));
+            new Ageing(client, dataset)
+                    .run(
+                            ownTables(jobs).stream()
+                                    .filter(table -> table.pastRows() > 0)
+                                    .toList(),
+                            table -> requireNonNull(created.get(table.number())));
         }
         return InFlight.map(jobs, JOBS_AT_ONCE, this::open);
     }

@@ -20,7 +20,7 @@ public record Table(int number, Group group, String name, double rowsPerSecond, 
     /** How many rows it has before time 0. */
     public int pastRows() {
         Past past = group.past();
-        return past == null ? 0 : past.days() + past.commits() + number % Past.STAGES;
+        return past == null ? 0 : past.leastRows() + number % Past.STAGES;
     }
 
     public TableName in(String namespace) {

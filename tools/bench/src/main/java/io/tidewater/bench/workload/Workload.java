@@ -44,8 +44,12 @@ public record Workload(
      * @param commits the fewest that a table has after its first
      */
     public record Past(int days, int commits) {
-        /** Tables have up to this many commits more, so that they are at every stage between two rounds of maintenance. */
-        public static final int STAGES = 16;
+        /** The usual number of commits between two rounds of maintenance. Tables start at every stage between them. */
+        public static final int STAGES = 13;
+
+        public int leastRows() {
+            return days + commits;
+        }
 
         public static long rowId(int row) {
             return -1L - row;
