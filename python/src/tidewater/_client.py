@@ -277,8 +277,10 @@ class Client:
         A name without a namespace takes the first input's. `on_rejected` is as for a stream.
         """
         tables, session = [inputs] if isinstance(inputs, str) else list(dict.fromkeys(inputs)), self._session()
-        opened = session.run(lambda: Jobs(session.router).open(full_name(name, tables)))
-        return Job(session, opened, self.checkpoint(tables), lambda table: self._new_part(table, on_rejected))
+        job = full_name(name, tables)
+        opened, replies = session.run_after_queued(tables, lambda: Jobs(session.router).begin_run(job, tables))
+        receipts = [Receipt.from_reply(reply, self._session) for reply in replies]
+        return Job(session, opened, receipts, lambda table: self._new_part(table, on_rejected))
 
     def list_jobs(self, namespace: str | None = None) -> list[JobState]:
         return [JobState.from_reply(state) for state in self._run(lambda router: Jobs(router).states(namespace))]

@@ -1,7 +1,9 @@
 """A job with several inputs and outputs. The nodes see to it that its commit reaches every output."""
 
+import asyncio
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,9 +13,12 @@ from .._errors import ErrorCode, TidewaterError
 from .._net._protocol import JOB_RECORDS, Message
 from .._net._router import Router
 from .._net._session import Session
+from .._net._timing import together
+from .._read._checkpoint import Checkpoints
 from .._read._results import Receipt, Scan
 from .._tables import Tables
 from .._values._fitting import ArrowStream, Rows
+from ._own_reads import number_in
 from ._parts import Part, PartWriter, start
 from ._transaction import draw_token
 
@@ -55,11 +60,36 @@ def full_name(name: str, inputs: Sequence[str] = ()) -> str:
     return f"{inputs[0].partition('.')[0]}.{name}"
 
 
+def _serves(receipt: Message, state: JobState) -> bool:
+    """An input that is also an output must show the job's last commit, which only the opening waits for."""
+    saved = state.inputs.get(receipt["table"])
+    is_new_enough = saved is None or number_in(receipt["position"]) >= number_in(saved)
+    return is_new_enough and receipt["table"] not in state.outputs
+
+
 @dataclass(frozen=True)
 class Jobs:
     router: Router
 
-    async def open(self, job: str) -> Message:
+    async def begin_run(self, job: str, inputs: list[str]) -> tuple[Message, list[Message]]:
+        """Opens the job and checkpoints its inputs side by side, which saves a log write.
+
+        If an earlier copy may have got further than those receipts, the inputs are checkpointed again.
+        """
+        checkpoint, began = Checkpoints(self.router).checkpoint, time.monotonic()
+        early = asyncio.ensure_future(together(map(checkpoint, inputs)))
+        early.add_done_callback(lambda task: task.cancelled() or task.exception())
+        try:
+            state = await self._open(job)
+            was_quick = time.monotonic() - began < _LONGEST_OPENING
+            receipts = await early
+        finally:
+            early.cancel()
+        if was_quick and all(_serves(receipt, JobState.from_reply(state)) for receipt in receipts):
+            return state, receipts
+        return state, await together(map(checkpoint, inputs))
+
+    async def _open(self, job: str) -> Message:
         """Each try names the holder that it fences, so one that arrives late cannot fence a newer holder."""
         replaces = 0
         while True:
@@ -255,5 +285,7 @@ class Job:
             raise TidewaterError(ErrorCode.BAD_REQUEST, why)
 
 
+# Receipts that have waited longer for the opening are taken again, since they expire.
+_LONGEST_OPENING = 10.0
 _NAME_A_NAMESPACE = "listing all jobs needs a token that may read every namespace (*). Name a namespace"
 _OF_ONE_PROCESS = "a job's run belongs to the process that opened it: have others call stage, and append their parts"

@@ -36,12 +36,12 @@ class Oldest:
             return
         elif read.position is None or self.read.position is None:
             self.in_doubt |= not read.taken_now
-        elif _number_in(read.position) < _number_in(self.read.position):
+        elif number_in(read.position) < number_in(self.read.position):
             self.read = read
 
 
-def _number_in(position: str) -> int:
-    return int(position.partition("-")[0])
+def number_in(position: str) -> int:
+    return 0 if position == "start" else int(position.partition("-")[0])
 
 
 @dataclass(eq=False)

@@ -1,11 +1,13 @@
 package io.tidewater.client.job;
 
 import io.tidewater.api.Limits;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.job.JobName;
 import io.tidewater.api.job.JobOutput;
 import io.tidewater.api.job.JobState;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
@@ -18,14 +20,19 @@ import io.tidewater.client.table.Tables;
 import io.tidewater.client.transaction.Transactions;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens, commits, lists and forgets jobs. The nodes see to it that a commit reaches every output. Thread-safe. */
 public final class Jobs {
+    /** Receipts that have waited longer for the opening are taken again, since they expire. */
+    private static final Duration LONGEST_OPENING = Duration.ofSeconds(10);
+
     private final Caller caller;
     private final Scheduler scheduler;
     private final Checkpoints checkpoints;
@@ -36,7 +43,10 @@ public final class Jobs {
         this.checkpoints = checkpoints;
     }
 
-    /** Fences the job's earlier copies, and only then checkpoints its inputs, so that no receipt is older than a saved position. */
+    /**
+     * Fences the job's earlier copies and checkpoints its inputs. The two run side by side, which saves a log write. If an earlier copy
+     * may have got further than those receipts, the inputs are checkpointed again.
+     */
     public CompletableFuture<JobRun> open(String name, List<TableName> inputs) {
         JobName job = JobName.of(name, inputs);
         List<TableName> distinct = inputs.stream().distinct().toList();
@@ -44,12 +54,30 @@ public final class Jobs {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED, "a job has at most " + Limits.MAX_TABLES_PER_JOB + " inputs and outputs");
         }
-        return Operation.run(
-                caller,
-                operation -> take(operation, job, 0)
-                        .thenCompose(state -> operation
-                                .adopt(checkpoints.checkpoint(distinct, CheckpointListener.NONE))
-                                .thenApply(receipts -> new JobRun(state, receipts))));
+        return Operation.run(caller, operation -> {
+            long began = scheduler.nanoTime();
+            CompletableFuture<JobState> opening = take(operation, job, 0);
+            Supplier<CompletableFuture<List<Receipt>>> checkpoint =
+                    () -> operation.adopt(checkpoints.checkpoint(distinct, CheckpointListener.NONE));
+            CompletableFuture<List<Receipt>> early = checkpoint.get();
+            return opening.thenCompose(state -> {
+                boolean wasQuick = scheduler.nanoTime() - began < LONGEST_OPENING.toNanos();
+                return early.thenCompose(receipts -> wasQuick && serve(receipts, state) ? early : checkpoint.get())
+                        .thenApply(receipts -> new JobRun(state, receipts));
+            });
+        });
+    }
+
+    /** An input that is also an output must show the job's last commit, which only the opening waits for. */
+    private static boolean serve(List<Receipt> receipts, JobState state) {
+        return receipts.stream()
+                .allMatch(receipt -> numberOf(receipt.position()) >= numberOf(state.positionIn(receipt.table()))
+                        && state.outputs().stream()
+                                .noneMatch(output -> output.table().equals(receipt.table())));
+    }
+
+    private static long numberOf(String position) {
+        return Position.parse(position).map(Position::number).orElse(0L);
     }
 
     /** Each try names the holder that it fences, so one that arrives late cannot fence a newer holder. */

@@ -77,6 +77,23 @@ class JobTest {
     }
 
     @Test
+    void aRunIsNotGivenAReceiptFromBeforeItsForerunnersCommit() {
+        Client second = story.newClient();
+        var late = story.cluster.network().hold(request -> request.has(Call.OpenJob.class));
+        var opening = JobCopy.libraryOf(second).open("enrich", List.of(ORDERS));
+        story.untilHit(late);
+        late.stopMatching();
+        story.until(() -> story.tablet(0).generations().retiredThrough() == 1);
+        story.writeTo(0, 1);
+        story.await(open(story.newClient()).commit(OUTPUTS, 3));
+
+        late.lift();
+
+        var run = story.await(opening);
+        assertThat(run.receipts().getFirst().position()).isEqualTo(run.state().positionIn(ORDERS));
+    }
+
+    @Test
     void aNewOwnerFinishesACommitThatNobodyAsksAbout() {
         Client dying = story.newClient();
         var decision = story.when(story.logging(LogRecord.Decide.class), Fate.LANDS_UNANSWERED);
