@@ -16,7 +16,7 @@ This entry settles names, fields and rules beforehand. **None of it is built by 
 | feature | takes these names |
 | --- | --- |
 | flat log | envelope kind `R`; records `batches` and `number`; `stream-entry.number` |
-| keys | `definition.primary_key`, `tablet.primary_key`, `rules.keep_deletes_millis`, `base.horizon`; files `.deletes.parquet` and `.deletes.avro` |
+| keys | `definition.primary_key`, `tablet.primary_key`, `rules.keep_deletes_millis`, `staged-batch.place`; files `.deletes.parquet` and `.deletes.avro` |
 | versions on demand | `rules.publishes_every_merge`, `namespace.publishes_every_merge`; the folder `offline/` |
 | names of metadata files | `base.name_form` |
 
@@ -84,18 +84,19 @@ primary-key = {
   ? delete_field_id: int,                                  ; the column `_delete`
 }
 rules = {..., ? keep_deletes_millis: int}                  ; only in a keyed table. Absent means 7 days
-base = {..., ? horizon: int}                               ; the stamp before which `changes` is refused. Absent means 0
+staged-batch = {..., ? place: int}                         ; its place in the job's commit that has reserved it
 ```
 
 - It is `primary_key` because `key` and `keys` already mean posts' keys and objects' keys. It is in the definition because it never changes. Columns are named by field id, so a rename does not touch it.
-- `create` is refused if a keyed definition has several tablets. `published` is refused if it lowers `horizon` within a timeline, or if its schema lacks one of the key's columns.
+- The call that creates a table refuses a key with several tablets, and `TableDefinition.withSchema` refuses a schema that breaks the key. `apply` checks neither again.
+- The horizon was to be a field of `base`. It is a property of the Iceberg version instead ([why](../lake/primary-keys.md#where-the-build-left-the-design)).
 - **No new log record is needed.** A delete is a row, and keys are resolved when a version is published. `merge` and `file` stay as they are, since merges keep every row. Delete files are committed by the `uploads` of `published`, and become garbage by its `obsolete`.
 - Every `uploaded` of a keyed table has `in_order`.
-- Backup and restore keep `primary_key` and `horizon`. `accept-loss` keeps the key, and needs no new horizon, since it begins a new timeline.
+- Backup and restore keep `primary_key`, `place` and the horizon. `accept-loss` keeps the key, and needs no new horizon, since it begins a new timeline.
 
 | Iceberg object | name after the upload's number | contents |
 | --- | --- | --- |
-| position deletes of one data file | `eN-SUPERSEDED_MARKERS_BYTES`, then `.deletes.parquet` | the two counts are of rows. The `BYTES` before the footer's checksum are one Zstandard frame and its CRC-32C, as for stamps. The frame has two bitmaps with a bit for each row of the data file, the superseded rows' first |
+| position deletes of one data file | `eN-SUPERSEDED_MARKERS_BYTES`, then `.deletes.parquet` | the two counts are of rows. The `BYTES` before the footer's checksum are one Zstandard frame, with a bitmap of the markers. The other positions that the file lists are of superseded rows |
 | their manifest | `mSCHEMA-sOLDEST`, then `.deletes.avro` | Iceberg's delete manifest |
 
 A snapshot's summary gains `tidewater.superseded-records` and `tidewater.marker-records`, both totals, for `CommitChecks` and `verify`. The cache of keys on a node's disk is no part of the format.

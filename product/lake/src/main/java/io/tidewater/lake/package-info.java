@@ -45,6 +45,15 @@
  * The frame holds Avro longs: the first row's stamp, and then, for each run of rows with one stamp, twice its
  * difference from the first. For a run of several rows, 1 is added and their count follows.
  *
+ * <h2>Delete files</h2>
+ *
+ * <p>Only a table with a primary key has any, and each of its data files has at most one. It is named {@code
+ * eN-SUPERSEDED_MARKERS_BYTES}, with the extension {@code .deletes.parquet}. The two counts are of rows, and add up to the positions
+ * that it lists. Unless it has no markers, the BYTES before the footer's checksum are one Zstandard frame. That is a bitmap of the
+ * markers' positions, lowest bit first, which ends with its last byte that is not 0. The other positions are of superseded rows. A {@code
+ * .deletes.avro} manifest lists all the delete files of one partition spec, and no deleted entries. A data file has {@code -parted}
+ * after its number if a round has sorted its rows into partitions.
+ *
  * <h2>Metadata</h2>
  *
  * <p>The metadata log is empty. {@code Summary} defines the keys that snapshots' summaries gain. The table's
@@ -55,6 +64,9 @@
  *   <li>{@code tidewater.purges}, pairs of {@code sequence:time}. The snapshots before that sequence number reach
  *       removed rows, and expire at that time.
  *   <li>{@code tidewater.replacements}, the JSON of {@code Replacements}.
+ *   <li>{@code tidewater.primary-key}, the JSON of the table's {@code PrimaryKey}, from its first snapshot on.
+ *   <li>{@code tidewater.horizon}, the stamp before which a scan of changes is refused. Absent means 0.
+ *   <li>{@code tidewater.marker-times}, pairs of {@code stamp:time}. The markers up to that stamp were committed by that time.
  *   <li>{@code tidewater.history}, which lists the {@code .history.json} objects, oldest first, as
  *       {@code key:count:time:sequence}. The sequence number is the first snapshot's, and format 2 has none. The time
  *       is that of the first append after that snapshot, or 2^63 - 1 until a round has seen one.

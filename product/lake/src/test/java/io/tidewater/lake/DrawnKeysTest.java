@@ -87,7 +87,7 @@ class DrawnKeysTest {
 
         for (int step = 0; step < STEPS; step++) {
             table.advance(Duration.ofMinutes(random.nextInt(30)));
-            act(step);
+            act(step, seed % 4 == 1 ? 20 : -1);
             assertThat(model.byKey(KeyedModel.rowsOf(table.scan(table.schema(), null))))
                     .as("step %d", step)
                     .isEqualTo(model.visible());
@@ -111,8 +111,8 @@ class DrawnKeysTest {
                 .isLessThan(Math.max(1, summary.total().rows()));
     }
 
-    private void act(int step) {
-        switch (step == 20 ? -1 : random.nextInt(20)) {
+    private void act(int step, int largeFileAt) {
+        switch (step == largeFileAt ? -1 : random.nextInt(20)) {
             case -1 -> appendLargeFile();
             case 0, 1, 2 -> {
                 finishRound();
