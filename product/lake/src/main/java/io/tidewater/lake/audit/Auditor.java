@@ -192,7 +192,7 @@ public final class Auditor {
         }
     }
 
-    /** Reads a data file's delete file, if it has one, both as Tidewater does and as stock readers do (rule K4). */
+    /** Reads a data file's delete file, if it has one, and checks that stock readers would apply it (rule K4). */
     private HiddenRows checkDeleteFile(DataFile file) {
         Listed listed = deletes.remove(file.location());
         if (listed == null) {
@@ -204,9 +204,7 @@ public final class Auditor {
         if (listed.specId != file.specId() || listed.entry.sequence() < file.dataSequenceNumber()) {
             problems.add(listed.entry.location() + " is listed so that readers would not apply it");
         }
-        HiddenRows rows = DeleteFiles.read(key, file.recordCount(), content);
-        DeleteFiles.requireListed(key, content, file.location(), rows);
-        return rows;
+        DeleteFiles.requirePath(key, content, file.location()); return DeleteFiles.read(key, file.recordCount(), content);
     }
 
     /** Once every file has been read. */

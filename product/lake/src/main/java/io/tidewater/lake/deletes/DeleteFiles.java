@@ -1,5 +1,8 @@
 package io.tidewater.lake.deletes;
 
+import io.tidewater.api.rows.RowBatch;
+import java.util.Iterator;
+import java.util.stream.IntStream;
 import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -41,7 +44,8 @@ import org.apache.parquet.format.Util;
 
 /**
  * The bytes of a position delete file. Stock readers find Iceberg's two columns in it, a path and a position for each hidden row.
- * Tidewater reads the two bitmaps that lie before the footer, which also tell markers from superseded rows.
+ * Tidewater
+ * reads the same positions, and a bitmap before the footer that says which of them are markers.
  *
  * <p>A commit may write hundreds of these, so they do not go through the writer of data files. The path is one run in a dictionary,
  * and the positions are packed as differences. Neither then needs compressing. Pure.
@@ -64,12 +68,12 @@ public final class DeleteFiles {
     private DeleteFiles() {}
 
     /** The file that hides these rows, of which there is at least one. Its key starts with {@code stem}. */
-    public static Upload write(String stem, String dataLocation, long dataRows, HiddenRows hidden) {
+    public static Upload write(String stem, String dataLocation, HiddenRows hidden) {
         BitSet positions = hidden.all();
         int count = positions.cardinality();
         byte[] packed = DeltaPacker.pack(positions, count);
-        byte[] bitmaps = compress(hidden, dataRows);
-        var out = new ByteArrayOutputStream(packed.length + bitmaps.length + 1024);
+        byte[] bitmap = hidden.markers().isEmpty() ? new byte[0] : Zstd.compress(hidden.markers().toByteArray(), 1);
+        var out = new ByteArrayOutputStream(packed.length + bitmap.length + 1024);
         try {
             Footer.writeMagic(out);
             List<ColumnChunk> chunks = List.of(writePath(dataLocation, count, out), writePositions(packed, count, out));
@@ -77,60 +81,62 @@ public final class DeleteFiles {
             var group = new RowGroup(chunks, groupBytes, count)
                     .setFile_offset(Footer.MAGIC_BYTES)
                     .setTotal_compressed_size(groupBytes);
-            out.write(bitmaps);
+            out.write(bitmap);
             Footer.write(Footer.describe(SCHEMA, List.of(group)), out);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         int markers = hidden.markers().cardinality();
-        var counts = new DeleteEntry.Counts(count - markers, markers, bitmaps.length);
+        var counts = new DeleteEntry.Counts(count - markers, markers, bitmap.length);
         return CheckedKeys.name(counts.named(stem), DeleteEntry.EXTENSION, out.toByteArray());
     }
 
-    /** Reads the bitmaps of a whole file, whose checksum has been checked. */
+    /** Reads a whole file, whose checksum has been checked. */
     public static HiddenRows read(String key, long dataRows, byte[] file) {
         DeleteEntry.Counts counts = DeleteEntry.Counts.in(key);
-        int start = file.length - ParquetReader.footerLength(key, file, file.length) - counts.bitmapBytes();
-        int each = bytesOfABitmap(dataRows);
-        if (start < 0 || Zstd.getFrameContentSize(file, start, counts.bitmapBytes()) != 2L * each) {
-            throw damaged(key, "its bitmaps are not those of " + dataRows + " rows");
-        }
-        byte[] both = new byte[2 * each];
-        Zstandard.decompress(file, start, counts.bitmapBytes(), both, 0);
-        var hidden = new HiddenRows(
-                BitSet.valueOf(ByteBuffer.wrap(both, 0, each)), BitSet.valueOf(ByteBuffer.wrap(both, each, each)));
-        if (hidden.superseded().cardinality() != counts.superseded()
-                || hidden.markers().cardinality() != counts.markers()) {
-            throw damaged(key, "its bitmaps do not have the rows that its name counts");
+        long[] words = new long[Math.toIntExact(Math.ceilDiv(dataRows, Long.SIZE))];
+        columnOf(POSITION, key, file).forEachRemaining(rows -> {
+            for (long position : ((Column.Longs) rows.column(0)).values()) {
+                if (position < 0 || position >= dataRows) {
+                    throw damaged(key, "it lists row " + position + " of " + dataRows);
+                }
+                words[(int) (position / Long.SIZE)] |= 1L << position;
+            }
+        });
+        var hidden = new HiddenRows(BitSet.valueOf(words), markersIn(key, dataRows, file, counts.bitmapBytes()));
+        hidden.superseded().andNot(hidden.markers());
+        if (hidden.superseded().cardinality() != counts.superseded() || hidden.markers().cardinality() != counts.markers()) {
+            throw damaged(key, "it does not have the rows that its name counts");
         }
         return hidden;
     }
 
-    /** Fails unless a stock reader of the whole file would hide just these rows, of just this data file. */
-    public static void requireListed(String key, byte[] file, String dataLocation, HiddenRows hidden) {
-        BitSet left = hidden.all();
-        ParquetReader reader = ParquetReader.ofDataFile(key, left.cardinality(), file);
-        reader.batches(reader.storedSchema(), file).forEachRemaining(rows -> {
-            for (int row = 0; row < rows.rowCount(); row++) {
-                int position = Math.toIntExact(((Column.Longs) rows.column(1)).values()[row]);
-                if (!dataLocation.equals(rows.get(row, 0)) || !left.get(position)) {
-                    throw damaged(key, "it lists a row that its bitmaps or its manifest do not");
-                }
-                left.clear(position);
+    /** Fails unless a stock reader would apply all of the file to this data file. */
+    public static void requirePath(String key, byte[] file, String dataLocation) {
+        columnOf(PATH, key, file).forEachRemaining(rows -> {
+            if (!IntStream.range(0, rows.rowCount()).allMatch(row -> dataLocation.equals(rows.get(row, 0)))) {
+                throw damaged(key, "it names another data file than its manifest does");
             }
         });
     }
 
-    private static byte[] compress(HiddenRows hidden, long dataRows) {
-        int each = bytesOfABitmap(dataRows);
-        byte[] both = Arrays.copyOf(hidden.superseded().toByteArray(), 2 * each);
-        byte[] markers = hidden.markers().toByteArray();
-        System.arraycopy(markers, 0, both, each, markers.length);
-        return Zstd.compress(both, 1);
+    private static Iterator<RowBatch> columnOf(SchemaElement column, String key, byte[] file) {
+        ParquetReader reader = ParquetReader.ofDataFile(key, DeleteEntry.Counts.in(key).rows(), file);
+        return reader.batches(reader.storedSchema().select(List.of(column.name)), file);
     }
 
-    private static int bytesOfABitmap(long rows) {
-        return Math.toIntExact(Math.ceilDiv(rows, Byte.SIZE));
+    private static BitSet markersIn(String key, long dataRows, byte[] file, int storedBytes) {
+        if (storedBytes == 0) {
+            return new BitSet();
+        }
+        int start = file.length - ParquetReader.footerLength(key, file, file.length) - storedBytes;
+        long length = start < 0 ? -1 : Zstd.getFrameContentSize(file, start, storedBytes);
+        if (length < 0 || length > Math.ceilDiv(dataRows, Byte.SIZE)) {
+            throw damaged(key, "its markers are not among " + dataRows + " rows");
+        }
+        byte[] bitmap = new byte[(int) length];
+        Zstandard.decompress(file, start, storedBytes, bitmap, 0);
+        return BitSet.valueOf(bitmap);
     }
 
     private static ColumnChunk writePath(String location, int count, ByteArrayOutputStream out) throws IOException {

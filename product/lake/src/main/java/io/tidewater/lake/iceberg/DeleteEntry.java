@@ -32,7 +32,7 @@ public record DeleteEntry(String location, long sizeBytes, String dataLocation, 
     /**
      * What a delete file's name says.
      *
-     * @param bitmapBytes the size of the bitmaps, which lie just before the footer's checksum
+     * @param bitmapBytes the size of the markers' bitmap, which lies just before the footer's checksum
      */
     public record Counts(long superseded, long markers, int bitmapBytes) {
 

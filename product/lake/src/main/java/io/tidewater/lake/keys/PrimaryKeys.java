@@ -274,9 +274,7 @@ public final class PrimaryKeys {
                                                         rows,
                                                         DeleteFiles.write(
                                                                 keyPrefix + "e" + number,
-                                                                file.location(),
-                                                                file.recordCount(),
-                                                                rows)));
+                                                                file.location(), rows)));
                                     },
                                     Resolver.executorFor(files.get(number), files.size(), resolving.executor()));
                 })
