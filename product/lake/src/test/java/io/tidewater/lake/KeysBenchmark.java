@@ -20,33 +20,34 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures a commit to a table with a primary key, on one thread and without a network. Its arguments are the table's rows, and {@code
- * long} or {@code text} for its key. Of the changes, 85% update and 5% delete keys that follow Zipf's law and lie all over the table. The
+ * Measures a commit to a table with a primary key, on one thread and without a network. Its arguments are the table's rows, and its keys:
+ * {@code counted} numbers, {@code scattered} numbers, or UUIDs as {@code text}. Of the changes, 85% update and 5% delete keys that follow Zipf's law and lie all over the table. The
  * rest are new keys. A tenth of the table is superseded beforehand.
  */
 final class KeysBenchmark {
 
     private static final int FILE_ROWS = 250_000;
     private static final int WARM_UPS = 3;
-    private static final int RUNS = 5;
+    private static final int RUNS = 3;
 
     private final long tableRows;
-    private final boolean text;
+    private final String keys;
     private final TestTable table;
     private final SplittableRandom random = new SplittableRandom(1);
     private long nextId;
 
-    private KeysBenchmark(long tableRows, boolean text) {
+    private KeysBenchmark(long tableRows, String keys) {
         this.tableRows = tableRows;
-        this.text = text;
+        this.keys = keys;
         this.table = TestTable.keyed(
-                "id " + (text ? "string" : "long") + ", version long, day int, amount double, message string",
+                "id " + (keys.equals("text") ? "string" : "long")
+                        + ", version long, day int, amount double, message string",
                 new PrimaryKey.ByName(List.of("id"), null, false),
                 List.of());
     }
 
     public static void main(String[] args) {
-        var benchmark = new KeysBenchmark(Long.parseLong(args[0]), args[1].equals("text"));
+        var benchmark = new KeysBenchmark(Long.parseLong(args[0]), args[1]);
         benchmark.fill();
         System.out.println(
                 "changes | pass ms | commit ms, worst | after a takeover, worst | its reads | objects | their kB");
@@ -59,9 +60,13 @@ final class KeysBenchmark {
         // Room for all the keys, which a node would have on its disk.
         table.cacheBytes = 4L << 30;
         table.changeOwner();
+        var merges = new ArrayList<Merge>();
         while (nextId < tableRows) {
-            table.append(rows((int) Math.min(FILE_ROWS, tableRows - nextId), () -> nextId++, 0));
+            merges.add(table.merge(0, 1, rows((int) Math.min(FILE_ROWS, tableRows - nextId), () -> nextId++, 0)));
         }
+        long began = cpuNanos();
+        table.commit(merges.toArray(Merge[]::new));
+        System.out.printf("one commit of all the rows: %.0f ms%n", (cpuNanos() - began) / 1e6);
         table.commit(LongStream.iterate(tableRows / 10, left -> left > 0, left -> left - FILE_ROWS)
                 .mapToObj(left ->
                         table.merge(0, 1, rows((int) Math.min(FILE_ROWS, left), () -> random.nextLong(tableRows), 0)))
@@ -122,7 +127,11 @@ final class KeysBenchmark {
         for (int i = 0; i < count; i++) {
             long id = ids.getAsLong();
             var own = new SplittableRandom(id);
-            Object key = text ? new UUID(own.nextLong(), own.nextLong()).toString() : id;
+            Object key = switch (keys) {
+                case "counted" -> id;
+                case "scattered" -> own.nextLong();
+                default -> new UUID(own.nextLong(), own.nextLong()).toString();
+            };
             if (random.nextInt(100) < percentDeleted) {
                 rows.addRow(key, null, null, null, null, true);
             } else {

@@ -1,11 +1,15 @@
 package io.tidewater.lake;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.lake.keys.KeyHistory;
 import java.time.Duration;
@@ -20,10 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.tidewater.core.port.Lake.Rewrite;
 
 /** The rules K1 to K7, each in the smallest case that shows it. {@link DrawnKeysTest} mixes them. */
 class KeysTest {
@@ -33,7 +33,8 @@ class KeysTest {
     private TestTable table = keyed(null, false);
 
     private static TestTable keyed(String version, boolean keepFirst, String... partitionBy) {
-        return TestTable.keyed("id long, n long", new PrimaryKey.ByName(List.of("id"), version, keepFirst), List.of(partitionBy));
+        return TestTable.keyed(
+                "id long, n long", new PrimaryKey.ByName(List.of("id"), version, keepFirst), List.of(partitionBy));
     }
 
     @Test
@@ -42,7 +43,10 @@ class KeysTest {
         append("1=2", "2=2!");
 
         assertRows("1=2", "3=2");
-        assertThat(table.summary()).containsEntry("operation", "overwrite").containsEntry("total-delete-files", "2").containsEntry("total-position-deletes", "4");
+        assertThat(table.summary())
+                .containsEntry("operation", "overwrite")
+                .containsEntry("total-delete-files", "2")
+                .containsEntry("total-position-deletes", "4");
     }
 
     @Test
@@ -85,16 +89,18 @@ class KeysTest {
     void keysThatOutgrowTheHeapComeFromTheDiskOrElseFromTheStore() {
         var disk = new MapCache();
         table = TestTable.keyed("id string, n long", new PrimaryKey.ByName(List.of("id"), "n", false), List.of());
-        table.cacheBytes = 100_000;
+        // It holds the keys of a new file, and of two others.
+        table.cacheBytes = 520_000;
         table.changeOwner();
         table.lake.primaryKeys().spillTo(() -> disk);
-        for (int n : List.of(5, 9, 2)) {
+        for (int n : List.of(5, 9, 2, 3, 4, 1)) {
             table.store.forgetReads();
             table.append(Rows.of(table.schema(), 5_000, i -> Arrays.asList("k" + i, n, i == 7 && n == 9)));
             assertThat(table.store.dataReads()).isEmpty();
         }
         assertThat(table.rows("n = 9")).hasSize(4_999);
 
+        assertThat(disk.files).isNotEmpty();
         disk.files.clear();
         table.append(Rows.of(table.schema(), 5_000, i -> Arrays.asList("k" + i, 8, null)));
 
@@ -102,16 +108,21 @@ class KeysTest {
     }
 
     @Test
-    void positionsOfAnyNumberAndSpacingReachAStockReader() {
+    void positionsOfAnyNumberAndSpacingInALargeFileReachAStockReader() {
         int rows = 70_000;
         table.append(Rows.of(table.schema(), rows, id -> Arrays.asList(id, 0, null)));
         var deleted = new TreeSet<Integer>();
         var random = new Random(1);
         for (int count : List.of(1, 2, 33, 128, 129, 130, 257, 40_000)) {
-            List<Integer> more = Stream.generate(() -> random.nextInt(rows)).filter(deleted::add).limit(count - deleted.size()).toList();
+            List<Integer> more = Stream.generate(() -> random.nextInt(rows))
+                    .filter(deleted::add)
+                    .limit(count - deleted.size())
+                    .toList();
             table.append(Rows.of(table.schema(), more.size(), i -> Arrays.asList(more.get(i), null, true)));
 
-            assertThat(table.stock().recordsAt(table.base.snapshotId())).hasSize(rows - count).noneMatch(row -> deleted.contains(((Long) row.get(0)).intValue()));
+            assertThat(table.stock().recordsAt(table.base.snapshotId()))
+                    .hasSize(rows - count)
+                    .noneMatch(row -> deleted.contains(((Long) row.get(0)).intValue()));
         }
     }
 
@@ -169,7 +180,8 @@ class KeysTest {
         long surely = table.nowMillis;
         table.advance(KEEP_DELETES.multipliedBy(2));
 
-        table.finish(Futures.await(table.lake.rewrite(table.definition, table.base, table.nextPrefix(), table.nowMillis, surely, _ -> Futures.done())));
+        table.finish(Futures.await(table.lake.rewrite(
+                table.definition, table.base, table.nextPrefix(), table.nowMillis, surely, _ -> Futures.done())));
 
         assertThat(table.summary()).containsEntry("tidewater.marker-records", "1");
     }
@@ -198,7 +210,10 @@ class KeysTest {
 
         assertThatThrownBy(() -> append("2=2")).hasMessageContaining(key);
         assertThatThrownBy(table::rows).hasMessageContaining(key);
-        assertThat(table.lake.audit(table.base.metadataKey()).problems()).singleElement().asString().contains(key);
+        assertThat(table.lake.audit(table.base.metadataKey()).problems())
+                .singleElement()
+                .asString()
+                .contains(key);
     }
 
     @Test
@@ -221,7 +236,10 @@ class KeysTest {
         table.definition = keyed.withPrimaryKey(null);
         append("1=2");
 
-        assertThat(table.lake.audit(table.base.metadataKey()).problems()).singleElement().asString().contains("another row stands for the same key");
+        assertThat(table.lake.audit(table.base.metadataKey()).problems())
+                .singleElement()
+                .asString()
+                .contains("another row stands for the same key");
     }
 
     @Test
@@ -231,7 +249,12 @@ class KeysTest {
         append("2=1");
         append("1=2");
 
-        assertThatThrownBy(() -> table.stock().table.newIncrementalAppendScan().fromSnapshotExclusive(first).planFiles()).hasMessageContaining("not a parent ancestor");
+        assertThatThrownBy(() -> table.stock()
+                        .table
+                        .newIncrementalAppendScan()
+                        .fromSnapshotExclusive(first)
+                        .planFiles())
+                .hasMessageContaining("not a parent ancestor");
         assertThat(table.stock().recordsAt(first)).hasSize(1);
     }
 
@@ -239,7 +262,8 @@ class KeysTest {
     private RowBatch rows(String... rows) {
         return Rows.of(table.schema(), rows.length, i -> {
             String[] parts = rows[i].split("[=!]", -1);
-            return Arrays.<Object>asList(Long.valueOf(parts[0]), Long.valueOf(parts[1]), parts.length > 2).subList(0, table.schema().size());
+            return Arrays.<Object>asList(Long.valueOf(parts[0]), Long.valueOf(parts[1]), parts.length > 2)
+                    .subList(0, table.schema().size());
         });
     }
 
@@ -250,7 +274,9 @@ class KeysTest {
     private void assertRows(String... expected) {
         assertThat(table.rows()).containsExactlyInAnyOrderElementsOf(Rows.asText(rows(expected)));
         // Iceberg adds its position to a row of a file that has deletes.
-        assertThat(table.stock().rows()).map(row -> row.replaceFirst(", _pos=\\d+", "")).containsExactlyInAnyOrderElementsOf(table.rows());
+        assertThat(table.stock().rows())
+                .map(row -> row.replaceFirst(", _pos=\\d+", ""))
+                .containsExactlyInAnyOrderElementsOf(table.rows());
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
     }
 
@@ -259,24 +285,48 @@ class KeysTest {
     }
 
     private String keyWith(String text) {
-        return table.store.objects.keySet().stream().filter(key -> key.contains(text)).findAny().orElseThrow();
+        return table.store.objects.keySet().stream()
+                .filter(key -> key.contains(text))
+                .findAny()
+                .orElseThrow();
     }
 
     private static final class MapCache implements PackCache {
         final Map<String, byte[]> files = new HashMap<>();
 
-        @Override public void put(String key, byte[] pack) { files.put(key, pack); }
+        @Override
+        public void put(String key, byte[] pack) {
+            files.put(key, pack);
+        }
 
-        @Override public boolean holds(String key) { return files.containsKey(key); }
+        @Override
+        public boolean holds(String key) {
+            return files.containsKey(key);
+        }
 
-        @Override public List<String> keys() { return List.copyOf(files.keySet()); }
+        @Override
+        public List<String> keys() {
+            return List.copyOf(files.keySet());
+        }
 
-        @Override public boolean wantsSpare(String key, long sizeBytes) { return false; }
+        @Override
+        public boolean wantsSpare(String key, long sizeBytes) {
+            return false;
+        }
 
-        @Override public boolean putSpare(String key, List<byte[]> pieces) { return false; }
+        @Override
+        public boolean putSpare(String key, List<byte[]> pieces) {
+            return false;
+        }
 
-        @Override public Optional<byte[]> read(String key, long offset, int length) { return Optional.ofNullable(files.get(key)).filter(bytes -> offset == 0 && bytes.length == length); }
+        @Override
+        public Optional<byte[]> read(String key, long offset, int length) {
+            return Optional.ofNullable(files.get(key)).filter(bytes -> offset == 0 && bytes.length == length);
+        }
 
-        @Override public void evict(String key) { files.remove(key); }
+        @Override
+        public void evict(String key) {
+            files.remove(key);
+        }
     }
 }

@@ -204,7 +204,8 @@ public final class Auditor {
         if (listed.specId != file.specId() || listed.entry.sequence() < file.dataSequenceNumber()) {
             problems.add(listed.entry.location() + " is listed so that readers would not apply it");
         }
-        DeleteFiles.requirePath(key, content, file.location()); return DeleteFiles.read(key, file.recordCount(), content);
+        DeleteFiles.requirePath(key, content, file.location());
+        return DeleteFiles.read(key, file.recordCount(), content);
     }
 
     /** Once every file has been read. */

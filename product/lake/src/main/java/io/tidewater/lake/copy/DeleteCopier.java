@@ -98,7 +98,8 @@ final class DeleteCopier {
         String dataLocation = target.locationOf(target.keyFor(data.key()));
         Upload upload = DeleteFiles.write(
                 DeleteEntry.Counts.stemOf(target.keyFor(deletes.key())),
-                dataLocation, DeleteFiles.read(deletes.key(), data.rows(), bytes));
+                dataLocation,
+                DeleteFiles.read(deletes.key(), data.rows(), bytes));
         copies.put(
                 deletes.key(),
                 new Copied(target.locationOf(upload.key()), upload.body().size(), dataLocation));

@@ -1,12 +1,10 @@
 package io.tidewater.lake.deletes;
 
-import io.tidewater.api.rows.RowBatch;
-import java.util.Iterator;
-import java.util.stream.IntStream;
 import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Column;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.Zstandard;
 import io.tidewater.core.port.Lake.Upload;
@@ -20,9 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.parquet.format.ColumnChunk;
@@ -44,8 +43,7 @@ import org.apache.parquet.format.Util;
 
 /**
  * The bytes of a position delete file. Stock readers find Iceberg's two columns in it, a path and a position for each hidden row.
- * Tidewater
- * reads the same positions, and a bitmap before the footer that says which of them are markers.
+ * Tidewater reads the same positions, and a bitmap before the footer that says which of them are markers.
  *
  * <p>A commit may write hundreds of these, so they do not go through the writer of data files. The path is one run in a dictionary,
  * and the positions are packed as differences. Neither then needs compressing. Pure.
@@ -72,7 +70,9 @@ public final class DeleteFiles {
         BitSet positions = hidden.all();
         int count = positions.cardinality();
         byte[] packed = DeltaPacker.pack(positions, count);
-        byte[] bitmap = hidden.markers().isEmpty() ? new byte[0] : Zstd.compress(hidden.markers().toByteArray(), 1);
+        byte[] bitmap = hidden.markers().isEmpty()
+                ? new byte[0]
+                : Zstd.compress(hidden.markers().toByteArray(), 1);
         var out = new ByteArrayOutputStream(packed.length + bitmap.length + 1024);
         try {
             Footer.writeMagic(out);
@@ -105,7 +105,8 @@ public final class DeleteFiles {
         });
         var hidden = new HiddenRows(BitSet.valueOf(words), markersIn(key, dataRows, file, counts.bitmapBytes()));
         hidden.superseded().andNot(hidden.markers());
-        if (hidden.superseded().cardinality() != counts.superseded() || hidden.markers().cardinality() != counts.markers()) {
+        if (hidden.superseded().cardinality() != counts.superseded()
+                || hidden.markers().cardinality() != counts.markers()) {
             throw damaged(key, "it does not have the rows that its name counts");
         }
         return hidden;
@@ -121,7 +122,8 @@ public final class DeleteFiles {
     }
 
     private static Iterator<RowBatch> columnOf(SchemaElement column, String key, byte[] file) {
-        ParquetReader reader = ParquetReader.ofDataFile(key, DeleteEntry.Counts.in(key).rows(), file);
+        ParquetReader reader =
+                ParquetReader.ofDataFile(key, DeleteEntry.Counts.in(key).rows(), file);
         return reader.batches(reader.storedSchema().select(List.of(column.name)), file);
     }
 

@@ -81,6 +81,7 @@ final class DeleteEdits implements Resolution {
     @Override
     public void addSnapshot(Commit commit, long id, List<Manifest> kept, List<Manifest> added, Summary summary) {
         add(commit, id, kept, added, summary, plan.leaving, plan.made);
+        plan.added.forEach(file -> lake.keys.noteListed(file.file()));
         long stamp = commit.sequence();
         changeHistory(commit, past -> past.forgetting(plan.forgottenThrough));
         if (!summary.isAppend()) {

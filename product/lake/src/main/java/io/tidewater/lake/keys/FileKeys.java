@@ -7,9 +7,9 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.PrimaryKey;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one data file, in the order of its rows. They follow from that immutable file alone (rule K7), so they never go stale.
@@ -18,10 +18,12 @@ import java.util.Iterator;
  * @param low each key's identity, or one half of it if keys are {@linkplain KeyHasher hashed}
  * @param high the other half. Empty unless keys are hashed
  * @param versions empty unless the table has a version column
- * @param deletes the rows in which {@code _delete} is true
+ * @param deletes the rows in which {@code _delete} is true. Absent if that column was not read
+ * @param ascends whether each key is a whole number above the one before, as with ids that a database has counted out
  */
 @SuppressWarnings("ArrayRecordComponent")
-record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
+record FileKeys(
+        long[] low, long[] high, long[] versions, @Nullable BitSet deletes, boolean ascends) {
 
     /** With room for so many rows. */
     static FileKeys blank(KeyColumns columns, long rows) {
@@ -30,7 +32,8 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
                 new long[count],
                 new long[columns.isHashed() ? count : 0],
                 new long[columns.hasVersions() ? count : 0],
-                new BitSet());
+                columns.readsDeletes() ? new BitSet() : null,
+                false);
     }
 
     /**
@@ -54,7 +57,7 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
             if (key.versionFieldId() != null) {
                 copy(columnOf(batch, key.versionFieldId()), versions, at);
             }
-            if (key.deleteFieldId() != null) {
+            if (deletes != null && key.deleteFieldId() != null) {
                 boolean[] flags = ((Column.Booleans) columnOf(batch, key.deleteFieldId())).values();
                 for (int row = 0; row < flags.length; row++) {
                     if (flags[row]) {
@@ -67,27 +70,40 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
         return at;
     }
 
-    /** As the node's disk keeps them. Only this process can read that, since its hashes have a secret. */
+    /** As the node's disk keeps them, without {@link #deletes}. Only this process can read that, since its hashes have a secret. */
     byte[] encode() {
         ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(encodedBytes())).order(ByteOrder.nativeOrder());
-        bytes.asLongBuffer().put(low).put(high).put(versions).put(deletes.toLongArray());
+        bytes.asLongBuffer().put(low).put(high).put(versions);
         return bytes.array();
     }
 
     /** Fills blank keys with what {@link #encode} gave. */
     FileKeys decode(byte[] encoded) {
-        LongBuffer numbers =
-                ByteBuffer.wrap(encoded).order(ByteOrder.nativeOrder()).asLongBuffer();
-        deletes.or(BitSet.valueOf(numbers.get(low).get(high).get(versions)));
-        return this;
-    }
-
-    static long encodedBytes(long rows, int rowBytes) {
-        return rows * rowBytes + Long.BYTES * Math.ceilDiv(rows, Long.SIZE);
+        ByteBuffer.wrap(encoded)
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer()
+                .get(low)
+                .get(high)
+                .get(versions);
+        return filled();
     }
 
     long encodedBytes() {
-        return encodedBytes(rows(), Long.BYTES * (1 + Integer.signum(high.length) + Integer.signum(versions.length)));
+        return Long.BYTES * ((long) low.length + high.length + versions.length);
+    }
+
+    /** What to use once every row has been filled in. */
+    FileKeys filled() {
+        int row = 1;
+        while (row < low.length && low[row - 1] < low[row]) {
+            row++;
+        }
+        return new FileKeys(low, high, versions, deletes, high.length == 0 && row >= low.length);
+    }
+
+    /** The rows in which {@code _delete} is true, which are none if the table has no such column. */
+    BitSet markers() {
+        return deletes == null ? new BitSet() : deletes;
     }
 
     int rows() {
@@ -95,7 +111,7 @@ record FileKeys(long[] low, long[] high, long[] versions, BitSet deletes) {
     }
 
     int heapBytes() {
-        return (int) Math.min(Integer.MAX_VALUE, 300 + encodedBytes());
+        return (int) Math.min(Integer.MAX_VALUE, 300 + encodedBytes() + (deletes == null ? 0 : rows() / Byte.SIZE));
     }
 
     /** A file keeps the names and types that its columns had when it was written. */

@@ -40,7 +40,7 @@ public final class KeyAudit {
         var markers = (BitSet) resources
                 .keys()
                 .add(columns, LakeStore.keyIn(file.location()), file.recordCount(), content)
-                .deletes()
+                .markers()
                 .clone();
         markers.and(rows);
         if (!markers.equals(hidden.markers())) {

@@ -13,6 +13,7 @@ import io.tidewater.lake.scan.OpenFile;
 import io.tidewater.parquet.ParquetReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -26,11 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class KeyCache {
 
     private static final Duration KEEP = Duration.ofHours(2);
+    private static final Duration KEEP_FRESH = Duration.ofMinutes(1);
     private static final long MOST_SPILLED_BYTES = 1 << 30;
 
     private final LakeStore store;
     private final Executor executor;
     private final Cache<String, FileKeys> heap;
+
+    /** The keys of files that have just been made, until a version has them. A full cache would refuse them, since nobody has asked for them yet. */
+    private final Cache<String, FileKeys> fresh;
+
     private volatile @Nullable Supplier<PackCache> openDisk;
 
     /** Absent until the first keys have had to leave the heap. */
@@ -39,9 +45,15 @@ final class KeyCache {
     KeyCache(LakeStore store, Executor executor, long heapBytes) {
         this.store = store;
         this.executor = executor;
+        this.fresh = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(heapBytes / 3)
+                .weigher((String _, FileKeys keys) -> keys.heapBytes())
+                .expireAfterWrite(KEEP_FRESH)
+                .build();
         this.heap = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumWeight(heapBytes)
+                .maximumWeight(heapBytes / 3 * 2)
                 .weigher((String _, FileKeys keys) -> keys.heapBytes())
                 .expireAfterAccess(KEEP)
                 .<String, FileKeys>removalListener((location, keys, cause) -> {
@@ -80,16 +92,17 @@ final class KeyCache {
 
     /** Fails as {@link ErrorCode#CORRUPT}, and names the file, if it must be read and is missing or damaged. */
     CompletableFuture<FileKeys> keysOf(KeyColumns columns, DataFile file) {
-        FileKeys held = heap.getIfPresent(file.location());
-        if (held != null) {
+        FileKeys held = Optional.ofNullable(fresh.getIfPresent(file.location()))
+                .orElseGet(() -> heap.getIfPresent(file.location()));
+        if (held != null && (held.deletes() != null || !columns.readsDeletes())) {
             return Futures.completed(held);
         }
         PackCache own = disk;
-        if (own == null || !own.holds(file.location())) {
+        if (own == null || columns.readsDeletes() || !own.holds(file.location())) {
             return fetch(columns, file);
         }
-        var all = new Generation.PackRange(
-                file.location(), 0, (int) FileKeys.encodedBytes(file.recordCount(), columns.rowBytes()));
+        var all =
+                new Generation.PackRange(file.location(), 0, Math.toIntExact(file.recordCount() * columns.rowBytes()));
         // They stay on the disk. Every commit scans a table's files in turn, so in the heap they would only push others
         // out.
         return own.read(List.of(all), executor)
@@ -121,10 +134,17 @@ final class KeyCache {
     /** Takes the keys of a file that has just been made, and that the store may not have yet. It works on the caller's thread. */
     FileKeys add(KeyColumns columns, String key, long rows, byte[] file) {
         FileKeys keys = FileKeys.blank(columns, rows);
-        return keep(
+        FileKeys whole = keep(
                 store.locationOf(key),
                 keys,
                 keys.fill(columns, ParquetReader.ofDataFile(key, rows, file).batches(columns.read(), file), 0));
+        fresh.put(store.locationOf(key), whole);
+        return whole;
+    }
+
+    /** A version has been made with this file. */
+    void noteListed(DataFile file) {
+        fresh.invalidate(file.location());
     }
 
     private FileKeys keep(String location, FileKeys keys, int filled) {
@@ -132,8 +152,9 @@ final class KeyCache {
             throw new TidewaterException(
                     ErrorCode.CORRUPT, location + " has " + filled + " keys for " + keys.rows() + " rows");
         }
-        heap.put(location, keys);
-        return keys;
+        FileKeys whole = keys.filled();
+        heap.put(location, whole);
+        return whole;
     }
 
     /** Makes room, since a new version no longer has the file. */

@@ -29,6 +29,15 @@ record KeyColumns(PrimaryKey key, Schema read) {
         return key.fieldIds().size() > 1 || !isWholeNumber(read.field(0).type());
     }
 
+    /** For a file whose markers are known already. Leaving {@code _delete} out saves a request for each row group. */
+    KeyColumns withoutDeletes() {
+        return readsDeletes() ? new KeyColumns(key, new Schema(read.fields().subList(0, read.size() - 1))) : this;
+    }
+
+    boolean readsDeletes() {
+        return Objects.equals(key.deleteFieldId(), read.fields().getLast().id());
+    }
+
     boolean hasVersions() {
         return key.versionFieldId() != null;
     }

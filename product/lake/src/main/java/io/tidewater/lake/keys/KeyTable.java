@@ -2,7 +2,10 @@ package io.tidewater.lake.keys;
 
 import io.tidewater.api.table.PrimaryKey;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table with one row for each key among a commit's new rows, against which the older files are scanned. One thread fills it.
@@ -33,6 +36,12 @@ final class KeyTable {
     /** So one older key in 32 passes the filter in vain, and a filter for 300,000 keys stays in a core's cache. */
     private static final int FILTER_BITS_FOR_A_KEY = 32;
 
+    /** A few new keys get a larger filter if there are many older ones, since each that passes in vain costs ten that do not. */
+    private static final int AMPLE_FILTER_BITS = 1 << 21;
+
+    /** A file with fewer rows is scanned, since that takes less time than sorting the new keys may. */
+    private static final int LEAST_SEARCHED_ROWS = 1 << 16;
+
     private static final long EMPTY = 0;
 
     private final Rule rule;
@@ -48,8 +57,10 @@ final class KeyTable {
     private final long[] filter;
     private final int filterShift;
     private int size;
+    private long @Nullable [] sorted;
 
-    KeyTable(Rule rule, boolean isHashed, int mostKeys) {
+    /** @param olderRows how many keys will be scanned against it */
+    KeyTable(Rule rule, boolean isHashed, int mostKeys, long olderRows) {
         int slots = slotsFor(mostKeys);
         this.rule = rule;
         this.isHashed = isHashed;
@@ -58,7 +69,11 @@ final class KeyTable {
         this.versions = new long[rule == Rule.HIGHEST ? slots : 0];
         this.places = new long[slots];
         this.lost = new boolean[slots];
-        this.filter = new long[slots / 2 * FILTER_BITS_FOR_A_KEY / Long.SIZE];
+        this.filter = new long
+                [(int) Math.max(
+                                slots / 2 * FILTER_BITS_FOR_A_KEY,
+                                Math.min(AMPLE_FILTER_BITS, Long.highestOneBit(olderRows / 8)))
+                        / Long.SIZE];
         this.filterShift = Long.SIZE - Integer.numberOfTrailingZeros(filter.length * Long.SIZE);
     }
 
@@ -108,6 +123,10 @@ final class KeyTable {
      */
     BitSet scan(FileKeys older, BitSet supersededAlready) {
         var hit = new BitSet();
+        if (older.ascends() && older.rows() >= LEAST_SEARCHED_ROWS) {
+            search(older, supersededAlready, hit);
+            return hit;
+        }
         long[] identities = older.low();
         long[] bits = filter;
         int shift = filterShift;
@@ -118,6 +137,19 @@ final class KeyTable {
             }
         }
         return hit;
+    }
+
+    /** Looks the new keys up in a file whose keys ascend, so that the time hardly depends on its size. */
+    private void search(FileKeys older, BitSet supersededAlready, BitSet hit) {
+        long[] own = sorted();
+        long[] stored = older.low();
+        int row = 0;
+        for (int at = firstFrom(own, 0, stored[0]); at < own.length && own[at] <= stored[stored.length - 1]; at++) {
+            row = firstFrom(stored, row, own[at]);
+            if (stored[row] == own[at] && !supersededAlready.get(row)) {
+                judge(older, row, hit);
+            }
+        }
     }
 
     private void judge(FileKeys older, int row, BitSet hit) {
@@ -143,16 +175,35 @@ final class KeyTable {
 
     /** For keys that are not hashed. Both ends count. */
     boolean hasAnyBetween(long least, long greatest) {
-        for (int slot = 0; slot < low.length; slot++) {
-            if (low[slot] >= least && low[slot] <= greatest && places[slot] != EMPTY) {
-                return true;
-            }
-        }
-        return false;
+        long[] own = sorted();
+        int first = firstFrom(own, 0, least);
+        return first < own.length && own[first] <= greatest;
     }
 
-    int slots() {
-        return places.length;
+    int size() {
+        return size;
+    }
+
+    private synchronized long[] sorted() {
+        if (sorted == null) {
+            sorted = IntStream.range(0, low.length)
+                    .filter(slot -> places[slot] != EMPTY)
+                    .mapToLong(slot -> low[slot])
+                    .toArray();
+            Arrays.sort(sorted);
+        }
+        return sorted;
+    }
+
+    /** The index, from {@code start} on, of the first of these ascending numbers that is at least {@code number}. It looks near the start first. */
+    private static int firstFrom(long[] ascending, int start, long number) {
+        int from = start;
+        int step = 16;
+        for (; step < ascending.length - from && ascending[from + step] < number; step *= 2) {
+            from += step;
+        }
+        int found = Arrays.binarySearch(ascending, from, from + Math.min(step, ascending.length - from), number);
+        return found >= 0 ? found : ~found;
     }
 
     private static void tell(Rows rows, long place) {

@@ -130,7 +130,7 @@ final class KeyedRound implements StandingRows {
         return LakeStore.inTurns(
                         KeyedFile.allOf(columns, outputs, _ -> 0),
                         2,
-                        file -> keysOf.apply(file).thenApply(keys -> new Moves.Output(file, keys.deletes())))
+                        file -> keysOf.apply(file).thenApply(keys -> new Moves.Output(file, keys.markers())))
                 .thenApply(made -> new Moves(
                         inputs.stream()
                                 .map(file -> new Moves.Input(file, copyOf(file).superseded))

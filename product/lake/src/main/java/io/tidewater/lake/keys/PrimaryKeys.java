@@ -273,8 +273,7 @@ public final class PrimaryKeys {
                                                         file,
                                                         rows,
                                                         DeleteFiles.write(
-                                                                keyPrefix + "e" + number,
-                                                                file.location(), rows)));
+                                                                keyPrefix + "e" + number, file.location(), rows)));
                                     },
                                     Resolver.executorFor(files.get(number), files.size(), resolving.executor()));
                 })

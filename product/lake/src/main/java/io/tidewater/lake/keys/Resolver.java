@@ -47,12 +47,13 @@ final class Resolver {
      * Both maps go by the files' locations.
      *
      * @param superseded of each file that has any, the rows that were not superseded before
-     * @param deletes of each newer file, the rows that delete their key
+     * @param deletes of each newer file that counts whole, the rows that delete their key
      */
     record Result(Map<String, BitSet> superseded, Map<String, BitSet> deletes) {}
 
     private final Resources node;
     private final KeyColumns columns;
+    private final KeyColumns withoutDeletes;
     private final KeyTable.Rule rule;
     private final List<Newer> newer;
     private final List<KeyedFile> older;
@@ -82,6 +83,7 @@ final class Resolver {
                 .orElseThrow();
         this.node = node;
         this.columns = columns;
+        this.withoutDeletes = columns.withoutDeletes();
         this.rule = rule;
         this.newer = newer;
         this.older = older.stream().filter(file -> file.range().overlaps(range)).toList();
@@ -129,7 +131,11 @@ final class Resolver {
     }
 
     private CompletableFuture<Void> sweep(int sweep) {
-        var table = new KeyTable(rule, columns.isHashed(), keysInASweep);
+        var table = new KeyTable(
+                rule,
+                columns.isHashed(),
+                keysInASweep,
+                older.stream().mapToLong(KeyedFile::rows).sum());
         KeyTable.Rows superseded = (file, row) -> supersededNewer[file].set(row);
         // Files are taken in order, and each is fetched while those before it are taken.
         var taken = new ArrayList<CompletableFuture<Void>>();
@@ -137,7 +143,8 @@ final class Resolver {
             int index = taken.size();
             CompletableFuture<Void> hasRoom = index < filesAtOnce ? Futures.done() : taken.get(index - filesAtOnce);
             CompletableFuture<Void> inTurn = index == 0 ? Futures.done() : taken.getLast();
-            taken.add(hasRoom.thenCompose(_ -> node.keys.keysOf(columns, each.file.file()))
+            taken.add(hasRoom.thenCompose(_ -> node.keys.keysOf(
+                            sweep == 0 && each.only == null ? columns : withoutDeletes, each.file.file()))
                     .thenAcceptBothAsync(
                             inTurn,
                             (keys, _) -> take(table, keys, index, sweep, superseded),
@@ -150,7 +157,9 @@ final class Resolver {
 
     private void take(KeyTable table, FileKeys keys, int index, int sweep, KeyTable.Rows superseded) {
         BitSet only = newer.get(index).only;
-        result.deletes.put(newer.get(index).file.location(), keys.deletes());
+        if (sweep == 0 && only == null) {
+            result.deletes.put(newer.get(index).file.location(), keys.markers());
+        }
         for (int row = 0; row < keys.rows(); row++) {
             if ((only == null || only.get(row)) && KeyTable.sweepOf(keys.low()[row], sweeps) == sweep) {
                 table.add(keys, index, row, superseded);
@@ -159,14 +168,14 @@ final class Resolver {
     }
 
     private CompletableFuture<Void> scan(KeyTable table, KeyedFile file) {
-        // Looking through the table is worth it if that may save a read, or a longer scan.
+        // That takes a sort of the new keys, which is worth it if it may save a read, or a longer scan.
         if (!columns.isHashed()
-                && (file.rows() > table.slots() || !node.keys.isInMemory(file.file()))
+                && (file.rows() > table.size() || !node.keys.isInMemory(file.file()))
                 && !table.hasAnyBetween(file.range().least(), file.range().greatest())) {
             return Futures.done();
         }
         return node.keys
-                .keysOf(columns, file.file())
+                .keysOf(withoutDeletes, file.file())
                 .thenAcceptBothAsync(
                         hidden.apply(file.file()),
                         (keys, rows) -> note(file, table.scan(keys, rows.superseded())),

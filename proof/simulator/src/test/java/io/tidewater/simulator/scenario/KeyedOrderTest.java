@@ -1,5 +1,7 @@
 package io.tidewater.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableName;
 import io.tidewater.simulator.cluster.JobCopy;
@@ -7,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A table with a primary key. The auditors hold each of its versions to the order of its writes, and each read to a plain map. */
 class KeyedOrderTest {
@@ -33,7 +34,8 @@ class KeyedOrderTest {
         // The parts' ids are drawn, so some run lists them against the order of those.
         for (int run = 0; run < 8; run++) {
             append(3);
-            story.await(JobCopy.open(story.cluster, story.client, "fill", List.of(Story.ORDERS)).thenCompose(job -> job.commit(List.of(KEYED), 4)));
+            story.await(JobCopy.open(story.cluster, story.client, "fill", List.of(Story.ORDERS))
+                    .thenCompose(job -> job.commit(List.of(KEYED), 4)));
         }
 
         assertThat(story.await(story.client.scan(KEYED, true))).isEqualTo(8 * (3 + 4));
