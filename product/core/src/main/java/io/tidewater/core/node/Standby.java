@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,12 +150,21 @@ final class Standby {
         mirror.advance();
     }
 
-    /** A shard that came without having been followed here, as to a restarted node, has packs to copy too. They are needed first. */
+    /**
+     * The packs of the shards that the node follows, and of those that it serves, which it may have taken without following them.
+     * Every shard's newest come first, since tables that are often checkpointed have rows only there.
+     */
     private Stream<Snapshot.Pack> wantedPacks(List<Shard> served) {
-        return Stream.concat(
+        List<List<Snapshot.Pack>> shards = Stream.concat(
                         served.stream().map(Shard::packs),
                         watches.values().stream().map(watch -> watch.packs))
-                .flatMap(packs -> packs.reversed().stream());
+                .toList();
+        int most = shards.stream().mapToInt(List::size).max().orElse(0);
+        return IntStream.range(0, most)
+                .boxed()
+                .flatMap(age -> shards.stream()
+                        .filter(packs -> age < packs.size())
+                        .map(packs -> packs.reversed().get(age)));
     }
 
     private void sweepCache(List<Shard> served) {

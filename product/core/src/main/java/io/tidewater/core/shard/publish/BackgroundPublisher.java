@@ -7,10 +7,12 @@ import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** Looks after base tables that nobody is asking for: publishes them now and then, and keeps their next commit quick. */
 final class BackgroundPublisher {
@@ -30,7 +32,12 @@ final class BackgroundPublisher {
         this.context = context;
         this.catchingUp = catchingUp;
         this.publisher = publisher;
-        this.cold = new ArrayDeque<>(context.state().tablets());
+        // The more often a table has been merged, the sooner its next commit is likely to come.
+        this.cold = context.state().tablets().stream()
+                .filter(Tablet::isHome)
+                .sorted(Comparator.comparingLong(
+                        home -> -home.home().published().getFirst()))
+                .collect(Collectors.toCollection(ArrayDeque::new));
         this.agenda = context.newAgenda();
         this.lastRoundMillis = context.env().loop().wallMillis();
     }
@@ -65,7 +72,7 @@ final class BackgroundPublisher {
     private void warm() {
         for (int warmed = 0; warmed < WARMED_AT_ONCE && !cold.isEmpty(); ) {
             Tablet tablet = cold.remove();
-            if (!tablet.isHome() || tablet.isDropped()) {
+            if (tablet.isDropped()) {
                 continue;
             }
             if (!tablet.generations().merges().isEmpty()) {
