@@ -69,7 +69,7 @@ def measure(tw: tidewater.Client, name: str, rows: Any, schema: pa.Schema, calls
     wall, cpu = time.perf_counter() - wall, time.process_time() - cpu
     assert tw.scan(table).count() + len(rejected) == calls * len(rows)
     assert len(rejected) == (calls * (len(rows) // 100) if "bad" in name else 0)
-    print(f"{name:36} {1000 * cpu / calls:8.2f} ms of CPU a call {calls * len(rows) / wall:12,.0f} rows/s", flush=True)
+    print(f"{name:36} {1000 * cpu / calls:8.3f} ms of CPU a call {calls * len(rows) / wall:12,.0f} rows/s", flush=True)
     tw.drop_table(table)
 
 

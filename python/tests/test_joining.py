@@ -1,7 +1,9 @@
 """A stream that is behind sends its waiting batches as one."""
 
 import asyncio
+from collections.abc import Callable
 from random import Random
+from typing import Any
 
 import pyarrow as pa
 import pytest
@@ -15,6 +17,7 @@ from tidewater._net._router import Router
 from tidewater._values._batches import Batch, encode
 from tidewater._values._native import Encoder
 from tidewater._write._joining import can_join, join
+from tidewater._write._outbox import Outbox
 from tidewater._write._pipeline import Pipeline
 
 BAD = -1
@@ -32,7 +35,70 @@ def test_joined_native_batches_are_the_bytes_of_all_their_rows(seed: int) -> Non
     batches = [batch for part in parts if (batch := encoder.encode(part)) is not None]
 
     assert len(batches) == len(parts)
-    assert join(batches) == encoder.encode([row for part in parts for row in part])
+    whole = encoder.encode([row for part in parts for row in part])
+    assert whole is not None
+    assert join(batches) == whole._replace(source=join(batches).source)
+    assert join([batch._replace(source=None) for batch in batches]) == whole._replace(source=None)
+
+
+def test_rows_that_the_job_changes_once_they_are_queued_are_joined_as_they_were() -> None:
+    encoder = Encoder(pa.schema({"n": pa.int64(), "tags": pa.list_(pa.int64())}))
+    flat: dict[str, Any] = {"n": 1}
+    nested: dict[str, Any] = {"tags": [1]}
+    for row in (flat, nested):
+        first, twice = encoder.encode([row]), encoder.encode([row, row])
+        assert first is not None and twice is not None
+        row["n"] = 2
+        row.get("tags", []).append(2)
+
+        assert join([first, first]).rows == twice.rows
+
+
+class HeldLoop:
+    """Runs what is posted only when a test says so, as if the job's thread held the interpreter meanwhile."""
+
+    patience = 1.0
+    seeds = frozenset({"a"})
+
+    def __init__(self) -> None:
+        self.posted: list[Callable[[], None]] = []
+
+    def post(self, task: Callable[[], None]) -> None:
+        self.posted.append(task)
+
+    def in_callback(self) -> bool:
+        return False
+
+    def await_callbacks(self, seconds: float) -> None: ...
+
+    def check_may_wait(self) -> None: ...
+
+
+def test_small_batches_that_were_queued_together_go_as_one_without_waiting() -> None:
+    encoder, sent = Encoder(pa.schema({"n": pa.int64()})), list[Message]()
+
+    class Recorder(Node):
+        async def reply_to(self, call: Message) -> Message:
+            if call["op"] != "append":
+                return await super().reply_to(call)
+            sent.append(call)
+            return {"result": "appended", "next_offset": call["offset"] + call["rows"][0]}
+
+    async def run() -> list[int]:
+        router = Router(["a"], Recorder(lambda: False, lambda: 0), Random(1), None)
+        outbox = Outbox(await Pipeline.open(router, "web.clicks", "job", 0), loop := HeldLoop(), 1 << 20)
+        batches = [batch for n in range(3) if (batch := encoder.encode([{"n": n}]))]
+        futures = [outbox.put(batch, f"after {n}") for n, batch in enumerate(batches)]
+        for task in loop.posted:
+            task()
+        await asyncio.sleep(0.1)
+        return [future.result(0) for future in futures]
+
+    with asyncio.Runner(loop_factory=FakeClockLoop) as runner:
+        assert runner.run(run()) == [101, 102, 103]
+    whole = encoder.encode([{"n": 0}, {"n": 1}, {"n": 2}])
+    assert whole is not None
+    assert [(call["rows"], call["cursor"]) for call in sent] == [(whole.rows, "after 2")]
 
 
 def numbers(*values: int, name: str = "n") -> Batch:

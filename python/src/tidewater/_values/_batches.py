@@ -1,8 +1,8 @@
 """Cuts rows into batches of a size that a node takes."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import ceil
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -22,6 +22,13 @@ _MOST_DECODED_BYTES = 128 << 20
 _VARIABLE = (pa.string(), pa.binary())
 
 
+class Source(NamedTuple):
+    """A private copy of a small batch's rows. Encoding many of them together is quicker than joining their bytes."""
+
+    rows: list[dict[str, Any]]
+    encode: Callable[[list[dict[str, Any]]], bytes]
+
+
 class Batch(NamedTuple):
     rows: bytes | memoryview
     length: int
@@ -30,6 +37,7 @@ class Batch(NamedTuple):
     schema: pa.Schema | None = None
     # Without one, it is in the schema that its stream was opened in.
     schema_id: int | None = None
+    source: Source | None = None
 
 
 def encode(rows: pa.Table, *, divisible: bool) -> Iterator[Batch]:

@@ -14,11 +14,14 @@ from uuid import UUID
 import pyarrow as pa
 
 from .._unbroken import mapped
-from ._batches import Batch
+from ._batches import Batch, Source
 from ._frames import holds
 from ._objects import exactness_of
 
 _MOST_ROWS = 500
+
+# Up to this many values, sending a batch costs more than encoding it a second time.
+_FEW_VALUES = 256
 
 # Every value takes at least a bit, so this much is within each of a node's limits.
 _MOST_BYTES = 1 << 20
@@ -68,6 +71,7 @@ class Encoder:
         self._schema = schema
         self._columns = {field.name: (at, _Column(field)) for at, field in enumerate(schema)}
         self._never_blank = {name for name, (_, each) in self._columns.items() if not (each.nullable and each.is_flat)}
+        self._nested = {name for name, (_, each) in self._columns.items() if not each.is_flat}
         has_floats = any(holds(arrow, pa.types.is_float32) for arrow in schema.types)
         # Only the table's owner rounds to a float, since the column may be a double by now.
         self._format = "native_doubles" if has_floats else "native"
@@ -78,21 +82,29 @@ class Encoder:
             return None
         if not rows:
             return Batch(b"", 0, self._format, self._schema)
-        # Another thread may change the job's list.
-        listed, names = list(rows), self._never_blank.copy()
-        for row in listed:
-            if type(row) is not dict:
-                return None
-            names.update(row)
-        parts = [_bitmap([True] * len(listed))] * len(self._columns)
+        # Another thread may change the job's list, and the job its dicts once they are queued.
+        listed = [row.copy() for row in rows if type(row) is dict]
+        if len(listed) != len(rows):
+            return None
         try:
-            for name in names:
-                at, column = self._columns[name]
-                parts[at] = column.encode([row.get(name) for row in listed])
+            encoded = self._bytes_of(listed)
         except (_InexactError, KeyError, struct.error, UnicodeEncodeError):
             return None
-        encoded = varints([len(listed)]) + b"".join(parts)
-        return Batch(encoded, len(listed), self._format, self._schema) if len(encoded) <= _MOST_BYTES else None
+        if len(encoded) > _MOST_BYTES:
+            return None
+        # A nested value is still the job's own to change.
+        is_kept = sum(map(len, listed)) <= _FEW_VALUES and (
+            not self._nested or all(map(self._nested.isdisjoint, listed))
+        )
+        source = Source(listed, self._bytes_of) if is_kept else None
+        return Batch(encoded, len(listed), self._format, self._schema, None, source)
+
+    def _bytes_of(self, rows: list[dict[str, Any]]) -> bytes:
+        parts = [_bitmap([True] * len(rows))] * len(self._columns)
+        for name in self._never_blank.union(*rows):
+            at, column = self._columns[name]
+            parts[at] = column.encode([row.get(name) for row in rows])
+        return varints([len(rows)]) + b"".join(parts)
 
 
 def _require(exact: bool) -> None:

@@ -1,4 +1,4 @@
-"""Makes one batch of several that are encoded already, without looking at their values."""
+"""Makes one batch of several that are encoded already."""
 
 from collections.abc import Sequence
 
@@ -24,6 +24,9 @@ def join(batches: Sequence[Batch]) -> Batch:
     if first.format == "arrow":
         whole = pa.concat_tables(pa.ipc.open_stream(part.rows).read_all() for part in parts)
         return first._replace(rows=stream_of(whole), length=length)
+    if first.source is not None and len(sources := [part.source for part in parts if part.source]) == len(parts):
+        rows = [row for source in sources for row in source.rows]
+        return first._replace(rows=first.source.encode(rows), length=length, source=None)
     assert first.schema is not None
     columns = [_Column(field) for field in first.schema]
     for part in parts:
@@ -31,7 +34,8 @@ def join(batches: Sequence[Batch]) -> Batch:
         _, at = _sum_of_varints(encoded, 0, 1)
         for column in columns:
             at = column.take(encoded, at, part.length)
-    return first._replace(rows=varints([length]) + b"".join(column.encoded() for column in columns), length=length)
+    joined = varints([length]) + b"".join(column.encoded() for column in columns)
+    return first._replace(rows=joined, length=length, source=None)
 
 
 class _Column:

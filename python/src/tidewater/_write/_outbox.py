@@ -63,6 +63,11 @@ class _Place:
     def following(self) -> "_Place | None":
         return self._following.get(None)
 
+    @property
+    def is_followed_by_few_rows(self) -> bool:
+        following = self.following
+        return following is not None and following.unsent is not None and following.unsent[0].source is not None
+
     def extend(self, place: "_Place") -> bool:
         """One step, which neither a thread nor a signal can cut in two. False if another place came first."""
         return self._following.setdefault(None, place) is place
@@ -207,7 +212,8 @@ class Outbox:
         while (place := self._sent.following) is not None and place.unsent is not None:
             batch, cursor, future = place.unsent
             self._sent, place.unsent = place, None
-            self._pipeline.submit(batch, cursor, partial(self._answer, place, cursor, future))
+            more = batch.source is not None and place.is_followed_by_few_rows
+            self._pipeline.submit(batch, cursor, partial(self._answer, place, cursor, future), more=more)
 
     def _answer(self, place: _Place, cursor: str | None, future: Future[int], outcome: int | TidewaterError) -> None:
         if isinstance(outcome, TidewaterError):

@@ -68,8 +68,9 @@ class Pipeline:
 
     A batch is sent unchanged however often it is sent, and the first final failure fails every batch behind it.
 
-    A stream that is behind holds small batches back and sends them as one, so that a backlog is cheap to store. A batch
-    that has been sent is never joined, since a late copy of it may yet be stored.
+    A stream that is behind holds small batches back and sends them as one, so that a backlog is cheap to store. So
+    are the small batches that a job has appended since the loop last ran, which costs them no wait. A batch that
+    has been sent is never joined, since a late copy of it may yet be stored.
     """
 
     def __init__(self, router: Router, table: Table, tablet: int, opened: Message) -> None:
@@ -107,7 +108,15 @@ class Pipeline:
             reply = await router.call(call | {"replaces": reply["stream"]["token"]})
         return cls(router, table, tablet, reply["stream"])
 
-    def submit(self, batch: Batch, cursor: str | None, on_outcome: Callable[[int | TidewaterError], None]) -> None:
+    def submit(
+        self,
+        batch: Batch,
+        cursor: str | None,
+        on_outcome: Callable[[int | TidewaterError], None],
+        *,
+        more: bool = False,
+    ) -> None:
+        """With `more`, the caller submits another batch at once, and the two may be sent as one."""
         if self._failure is not None:
             on_outcome(self._failure)
             return
@@ -122,7 +131,8 @@ class Pipeline:
         self._next_offset += batch.length
         self._unsent.append(_Slot(call, batch, self._next_offset, on_outcome))
         self._unsent_bytes += len(batch.rows)
-        self._send_what_may()
+        if not more:
+            self._send_what_may()
 
     def fail(self, cause: TidewaterError) -> None:
         self._failure = self._failure or cause
