@@ -82,22 +82,27 @@ class Encoder:
             return None
         if not rows:
             return Batch(b"", 0, self._format, self._schema)
-        # Another thread may change the job's list, and the job its dicts once they are queued.
-        listed = [row.copy() for row in rows if type(row) is dict]
-        if len(listed) != len(rows):
-            return None
+        # Another thread may change the job's list.
+        listed = list(rows)
+        for row in listed:
+            if type(row) is not dict:
+                return None
+        source = self._source_of(listed)
         try:
-            encoded = self._bytes_of(listed)
+            encoded = self._bytes_of(listed if source is None else source.rows)
         except (_InexactError, KeyError, struct.error, UnicodeEncodeError):
             return None
         if len(encoded) > _MOST_BYTES:
             return None
-        # A nested value is still the job's own to change.
-        is_kept = sum(map(len, listed)) <= _FEW_VALUES and (
-            not self._nested or all(map(self._nested.isdisjoint, listed))
-        )
-        source = Source(listed, self._bytes_of) if is_kept else None
         return Batch(encoded, len(listed), self._format, self._schema, None, source)
+
+    def _source_of(self, rows: list[dict[str, Any]]) -> Source | None:
+        """The job may change its dicts once they are queued, so they are copied. A nested value would still be its own."""
+        if sum(map(len, rows)) > _FEW_VALUES:
+            return None
+        copies = [row.copy() for row in rows]
+        is_flat = not self._nested or all(map(self._nested.isdisjoint, copies))
+        return Source(copies, self._bytes_of) if is_flat else None
 
     def _bytes_of(self, rows: list[dict[str, Any]]) -> bytes:
         parts = [_bitmap([True] * len(rows))] * len(self._columns)

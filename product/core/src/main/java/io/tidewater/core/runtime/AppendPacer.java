@@ -16,11 +16,14 @@ import java.util.concurrent.TimeUnit;
  * than a few milliseconds. The measurements are in journal/decisions/speed/one-beat.md. Pure.
  */
 public final class AppendPacer {
-    /** Polls are this far apart, or a multiple of it. */
+    /** Polls are this far apart while connections are being made, or while the calls come through a few sockets. */
     public static final long POLL_STEP_NANOS = 8_000_000;
 
-    /** A relay also hears of acknowledgements only by polling, and a node of pings. */
-    private static final int MOST_POLL_STEPS = 2;
+    /** Otherwise they are at most this far apart, because a relay hears of acknowledgements only by polling, and a node of pings. */
+    private static final long LONGEST_POLL_GAP_NANOS = 17_000_000;
+
+    /** The last poll but one leaves this long for a relay to pass its appends on, so that their owner reads them in the last. */
+    private static final long RELAY_LEAD_NANOS = 4_000_000;
 
     /** The last poll before a write leaves this long for checking rows. */
     private static final long POLL_LEAD_MILLIS = 5;
@@ -52,13 +55,13 @@ public final class AppendPacer {
     }
 
     /**
-     * The time to the next poll: about a quarter of the time to the last poll before the next write, counted back from there in whole
-     * steps. So polls are close together only just before a write.
+     * The time to the next poll. Only the last two polls before a write decide which appends it has: a relay reads them in the first, and
+     * their owner in the second. The others are spread evenly over the rest of the beat.
      */
     public static long nanosToPoll(Duration beat, long wallMillis) {
-        long left = nanosToWrite(beat, wallMillis + POLL_LEAD_MILLIS);
-        long steps = (left + POLL_STEP_NANOS / 2) / POLL_STEP_NANOS;
-        return left - (steps - Math.clamp(Math.ceilDiv(steps, 4), 1, MOST_POLL_STEPS)) * POLL_STEP_NANOS;
+        long toLast = nanosToWrite(beat, wallMillis + POLL_LEAD_MILLIS);
+        long toRelays = toLast - RELAY_LEAD_NANOS;
+        return toRelays <= 0 ? toLast : toRelays / Math.ceilDiv(toRelays, LONGEST_POLL_GAP_NANOS);
     }
 
     /** Whether the loop should go on looking into its inbox at intervals. */

@@ -1,5 +1,6 @@
 package io.tidewater.server.wire;
 
+import java.util.SplittableRandom;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
@@ -38,7 +39,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -51,6 +51,7 @@ final class BareNode {
     private static final int EVENT_LOOPS = 2;
     private static final long CHECKPOINT_MILLIS = 800;
 
+    private int number;
     private final HttpListener listener;
     private final HttpOptions trusting;
     private final RouteFeed routes = new RouteFeed();
@@ -73,6 +74,7 @@ final class BareNode {
     }
 
     void serve(Reply.Routes cluster) {
+        number = cluster.nodes().indexOf(address());
         routes.follow(_ -> Futures.pending(), cluster);
         HttpOptions towardsPeers =
                 trusting.withHeader("Tidewater-Routing", "direct").withHeader("Tidewater-Node", address());
@@ -92,12 +94,14 @@ final class BareNode {
     }
 
     private void writeLogs() {
+        // Two builds that run at the same time draw the same delays.
+        var random = new SplittableRandom(31 * (System.currentTimeMillis() / BEAT.toMillis()) + number);
         for (Queue<Runnable> log : logs) {
             var answers = new ArrayList<Runnable>();
             for (Runnable answer = log.poll(); answer != null; answer = log.poll()) {
                 answers.add(answer);
             }
-            double millis = 60 * Math.exp(0.4 * ThreadLocalRandom.current().nextGaussian());
+            double millis = 60 * Math.exp(0.4 * random.nextGaussian());
             loop.schedule(() -> answers.forEach(Runnable::run), (long) millis, TimeUnit.MILLISECONDS);
         }
         long nanos = AppendPacer.nanosToWrite(BEAT, System.currentTimeMillis());
