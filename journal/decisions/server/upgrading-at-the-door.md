@@ -43,3 +43,4 @@ What is left is flat. Five writes (the handshake's answer, `hello`, two keep-ali
 | Relay a seal on the socket thread's own connections, and not through the shared client thread | It saved about 45 µs (446 against 490, side by side). But a crowded socket thread hears the reply only at its next poll, which would add about 7 ms to a lone checkpoint |
 | A cheaper handshake | RSA is 47% of it, ML-KEM 16% and X25519 10%, all inside AWS-LC and BoringSSL. Most of the remainder is BoringSSL's hashing and set-up, and under a tenth is Netty's or ours. It falls only with another certificate or a weaker key exchange |
 | No session tickets | They cost 30 µs, and save a whole signature each time that a running job reconnects |
+| The first call in the upgrade's headers, to save one of a job's four round trips | By the profile it saves one read, about 30 µs. The wait would not fall in a burst: on a quiet machine the nodes' 12 cores go from 3.2 to 11.8 busy within a quarter of a second of its start, so a seal that came sooner would only queue for longer. A proxy may also repeat a GET, or log its headers |
