@@ -97,7 +97,7 @@ class Encoder:
         return Batch(encoded, len(listed), self._format, self._schema, None, source)
 
     def _source_of(self, rows: list[dict[str, Any]]) -> Source | None:
-        """The job may change its dicts once they are queued, so they are copied. A nested value would still be its own."""
+        """The job may change its dicts later, so they are copied. It could still change a nested value."""
         if sum(map(len, rows)) > _FEW_VALUES:
             return None
         copies = [row.copy() for row in rows]

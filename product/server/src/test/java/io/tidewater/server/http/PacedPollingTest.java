@@ -49,9 +49,7 @@ class PacedPollingTest {
         requestsUnderWay = 200;
         readySockets = 10;
 
-        assertThat(millisOfPollsIn(1000, 1125))
-                .hasSize(9)
-                .endsWith(1116L, 1120L);
+        assertThat(millisOfPollsIn(1000, 1125)).hasSize(9).endsWith(1116L, 1120L);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tidewater.server.wire;
 
-import java.util.SplittableRandom;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Futures;
@@ -34,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
