@@ -27,8 +27,8 @@ import java.util.function.Supplier;
  */
 public final class LogBenchmark {
     private static final ShardId SHARD = ShardId.root(0, 1);
-    private static final int ROUNDS = 5;
-    private static final int OBJECTS = 60;
+    private static final int ROUNDS = 4;
+    private static final int OBJECTS = 120;
 
     private final com.sun.management.ThreadMXBean threads =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
