@@ -16,7 +16,7 @@ public final class ActiveTablets {
     /** What one tablet was given in its latest window of time, and in the one before. */
     public static final class Meter {
         private final Tablet tablet;
-        long window;
+        private long window;
         private long rows;
         private long bytes;
         private long rowsBefore;

@@ -14,7 +14,7 @@ public final class FormerSchemas {
     private final TableDefinition table;
 
     /** Every append asks for it, and the definition would have to look into two more objects. */
-    final int newestId;
+    private final int newestId;
 
     private final Map<Integer, Optional<Outcome.Refused>> obstacles = new HashMap<>();
     private final Map<Integer, Optional<Outcome.Refused>> obstaclesToNewRows = new HashMap<>();

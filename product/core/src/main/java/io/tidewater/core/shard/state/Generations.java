@@ -113,10 +113,6 @@ public final class Generations {
         return generation == null ? 0 : undueBytes + generation.bytes;
     }
 
-    long touch() {
-        return filling == null ? 0 : filling.logged.touch();
-    }
-
     /** The size of the unmerged generations through this one. */
     public long bytesThrough(long number) {
         long sum = 0;

@@ -32,7 +32,6 @@ final class KnownStreams {
     private int[] hashes = new int[LEAST_SLOTS];
 
     private int count;
-    private long touched;
     private boolean holdsRemoved;
 
     KnownStreams(Function<TabletRef, @Nullable Tablet> byName) {
@@ -66,30 +65,6 @@ final class KnownStreams {
         var learned = new Known(object.copyOfLabel(stream), hash, tablet, label.stream());
         put(learned);
         return learned;
-    }
-
-    /**
-     * Brings into the processor's cache what applying the object's batches will touch. Each stream's state is a chain of objects that
-     * were last used seconds ago. Applying follows one chain at a time and waits at each link, but short loops wait for many at once.
-     */
-    void prefetch(FlatRecords object, int from, int to) {
-        var found = new @Nullable Known[to - from];
-        for (int i = 0; i < found.length; i++) {
-            int slot = object.hashOfLabel(from + i) & (slots.length - 1);
-            touched += hashes[slot];
-            found[i] = slots[slot];
-        }
-        long sum = 0;
-        for (Known known : found) {
-            sum += known == null ? 0 : known.label().length + known.tablet().lastWriteMillis;
-        }
-        for (Known known : found) {
-            sum += known == null ? 0 : known.tablet().touch();
-        }
-        for (Known known : found) {
-            sum += known == null ? 0 : known.tablet().generations().touch();
-        }
-        touched += sum;
     }
 
     /** The tablet's memory is freed at the next {@link #tidy}. */

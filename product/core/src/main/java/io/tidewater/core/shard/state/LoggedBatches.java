@@ -43,10 +43,6 @@ final class LoggedBatches {
         bytes += batch.remaining();
     }
 
-    long touch() {
-        return count == 0 ? 0 : numbers[NUMBERS * count - 1] + (arrays[count - 1] == null ? 1 : 0);
-    }
-
     long sizeBytes() {
         return bytes;
     }

@@ -207,9 +207,6 @@ public final class ShardState implements LogState {
     private Outcome applyEntry(FlatRecords flat, int entry, KnownStreams.@Nullable Known[] streams) {
         int number = flat.streamOf(entry);
         KnownStreams.Known known = streams[number];
-        if (known == null && number % 32 == 0) {
-            knownStreams.prefetch(flat, number, Math.min(number + 32, streams.length));
-        }
         if (known == null || known.tablet().isDropped()) {
             known = knownStreams.find(flat, number);
             streams[number] = known;

@@ -97,10 +97,6 @@ public final class Streams {
         return Optional.ofNullable(copyOf(stream)).map(Streams::stateOf);
     }
 
-    long touch() {
-        return sizeBytes() + (last == null ? 0 : last.nextOffset() + last.serial + last.token());
-    }
-
     boolean has(String stream) {
         return appendedTo(stream) != null;
     }

@@ -251,10 +251,6 @@ public final class Tablet {
         return numbering;
     }
 
-    long touch() {
-        return (isDropped() ? 1 : 0) + streams.touch() + generations.openBytes() + (meter == null ? 0 : meter.window) + (formerSchemas == null ? 0 : formerSchemas.newestId);
-    }
-
     public boolean isHome() {
         return home != null;
     }
