@@ -68,7 +68,8 @@ final class BatchHasher {
                 firstRow += placed;
             }
             if (slot >= slots.lastStart()) {
-                lastRow += mix(value + slots.placeInLastRow(slot));
+                long place = slots.placeInLastRow(slot);
+                lastRow += place == slots.place(slot) ? placed : mix(value + place);
             }
         }
     }
@@ -248,11 +249,19 @@ final class BatchHasher {
         for (; at + Long.BYTES <= end; at += Long.BYTES) {
             hash = mix(hash + LittleEndian.getLong(in.bytes, at));
         }
-        long rest = 0;
-        for (; at < end; at++) {
-            rest = rest << Byte.SIZE | Byte.toUnsignedLong(in.bytes[at]);
+        return mix(hash + bigEndian(at, end));
+    }
+
+    /** Up to seven bytes as one number. Their count varies from value to value, so a loop's end would be wrongly predicted. */
+    private long bigEndian(int start, int end) {
+        if (end >= Long.BYTES) {
+            return (long) BIG_LONG.get(in.bytes, end - Long.BYTES) & ((1L << (end - start) * Byte.SIZE) - 1);
         }
-        return mix(hash + rest);
+        long number = 0;
+        for (int at = start; at < end; at++) {
+            number = number << Byte.SIZE | Byte.toUnsignedLong(in.bytes[at]);
+        }
+        return number;
     }
 
     private static boolean isFloating(Layout layout) {

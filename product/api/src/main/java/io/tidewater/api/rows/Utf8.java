@@ -12,8 +12,13 @@ final class Utf8 {
         for (; at <= to - 8; at += 8) {
             seen |= LittleEndian.getLong(bytes, at);
         }
-        for (; at < to; at++) {
-            seen |= bytes[at];
+        if (to >= 8) {
+            // The last few bytes in one read, since a loop over them would end where the processor does not expect.
+            seen |= LittleEndian.getLong(bytes, to - 8) & ~(-1L >>> 8 * (to - at));
+        } else {
+            for (; at < to; at++) {
+                seen |= bytes[at];
+            }
         }
         return (seen & HIGH_BITS) == 0;
     }
