@@ -61,8 +61,13 @@ public final class ShardLog {
         NOW
     }
 
-    /** A record, or without one a request for proof of ownership. */
-    private record Entry(@Nullable LogRecord record, Pace pace, long bytes, Completion<Outcome> outcome) {}
+    /**
+     * A record, or without one a request for proof of ownership.
+     *
+     * @param fence noted here, so that making up an object need not fetch each of its thousands of records from memory
+     */
+    private record Entry(
+            @Nullable LogRecord record, boolean fence, Pace pace, long bytes, Completion<Outcome> outcome) {}
 
     /** A seal need not know its table's id. */
     private record Place(TableName table, int index) {
@@ -71,8 +76,13 @@ public final class ShardLog {
         }
     }
 
-    /** The entries of one object. {@code answered} ends when they all have. */
-    private record Batch(List<Entry> entries, long bytes, CompletableFuture<Void> answered, Set<Place> withRows) {
+    /** The entries of one object, and their records. {@code answered} ends when they all have. */
+    private record Batch(
+            List<Entry> entries,
+            List<LogRecord> records,
+            long bytes,
+            CompletableFuture<Void> answered,
+            Set<Place> withRows) {
         /** The set is filled by the first to ask. In a burst, dozens of seals ask of each batch. */
         boolean addsRowsTo(TabletRef tablet) {
             if (withRows.isEmpty()) {
@@ -351,7 +361,8 @@ public final class ShardLog {
             return;
         }
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
-        (passesRows(record) ? ahead : waiting).add(new Entry(record, pace, bytes, outcome));
+        (passesRows(record) ? ahead : waiting)
+                .add(new Entry(record, record instanceof LogRecord.Fence, pace, bytes, outcome));
         waitingBytes += bytes;
         hold(bytes);
         urgent += pace == Pace.NOW ? 1 : 0;
@@ -379,7 +390,7 @@ public final class ShardLog {
 
     private boolean isFenceNext() {
         Entry next = next();
-        return next != null && next.record() instanceof LogRecord.Fence;
+        return next != null && next.fence();
     }
 
     private void hold(long moreBytes) {
@@ -447,10 +458,7 @@ public final class ShardLog {
         sentNanos = env.loop().nanoTime();
         nextSendNanos =
                 sentNanos + AppendPacer.nanosToWrite(gather.get(), env.loop().wallMillis());
-        List<LogRecord> records = batch.entries().stream()
-                .map(Entry::record)
-                .filter(Objects::nonNull)
-                .toList();
+        List<LogRecord> records = batch.records();
         segment.send(
                 batch.first() instanceof LogRecord.Claim
                         ? objectAt(nextUnsent(), state.epoch() + 1, records)
@@ -481,16 +489,20 @@ public final class ShardLog {
     /** A fence goes alone, and is always last in the queue. */
     private Batch takeBatch() {
         var batch = new ArrayList<Entry>(waiting.size());
+        var records = new ArrayList<LogRecord>(waiting.size());
         long bytes = 0;
         do {
             Entry entry = (ahead.isEmpty() ? waiting : ahead).remove();
             batch.add(entry);
+            if (entry.record() != null) {
+                records.add(entry.record());
+            }
             bytes += entry.bytes();
             waitingBytes -= entry.bytes();
             urgent -= entry.pace() == Pace.NOW ? 1 : 0;
         } while (next() != null && bytes < MAX_OBJECT_BYTES && !isFenceNext());
         lastWriteBytes = bytes;
-        return new Batch(batch, bytes, Futures.pending(), new HashSet<>());
+        return new Batch(batch, records, bytes, Futures.pending(), new HashSet<>());
     }
 
     private List<Outcome> apply(LogObject object) {

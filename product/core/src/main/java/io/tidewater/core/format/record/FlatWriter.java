@@ -17,6 +17,8 @@ final class FlatWriter {
     private final LogRecord.Append[] batches;
     private final byte[] @Nullable [] cursors;
     private final int[] streams;
+    private final byte[][] rows;
+    private final ByteBuffer table;
     private final int[] places;
     private final int[] labelLengths;
 
@@ -36,6 +38,8 @@ final class FlatWriter {
         batches = new LogRecord.Append[most];
         cursors = new byte[most][];
         streams = new int[most];
+        rows = new byte[most][];
+        table = allocate(FlatRecords.ENTRY_BYTES * most);
         places = new int[most];
         labelLengths = new int[most];
         seen = new int[8 * Integer.highestOneBit(most + 1)];
@@ -60,6 +64,8 @@ final class FlatWriter {
         batches[entries] = batch;
         cursors[entries] = cursor;
         streams[entries] = numberOf(batch);
+        rows[entries] = batch.batch();
+        writeEntry(batch, cursor);
         dataBytes = Math.addExact(dataBytes, batch.batch().length + (cursor == null ? 0 : cursor.length));
         entries++;
     }
@@ -109,11 +115,13 @@ final class FlatWriter {
     void writeTo(ByteBuffer body) {
         ByteBuffer out = body.slice().order(ByteOrder.LITTLE_ENDIAN);
         out.putInt(entries).putInt(labelCount).putInt(dataBytes);
-        int at = FlatRecords.COUNTS_BYTES + dataBytes;
-        for (int entry = 0; entry < entries; entry++, at += FlatRecords.ENTRY_BYTES) {
-            writeEntry(entry, out, at);
+        for (int entry = 0; entry < entries; entry++) {
+            if (cursors[entry] != null) {
+                out.put(cursors[entry]);
+            }
+            out.put(rows[entry]);
         }
-        out.position(at);
+        out.put(table.slice(0, entries * FlatRecords.ENTRY_BYTES));
         for (int other = 0; other < others.size(); other++) {
             out.putInt(places[other]);
         }
@@ -123,11 +131,10 @@ final class FlatWriter {
         out.put(labels.slice(0, labels.position()));
     }
 
-    /** The entry goes at {@code at}, and its cursor and rows at the buffer's position. */
-    private void writeEntry(int entry, ByteBuffer out, int at) {
-        LogRecord.Append batch = batches[entry];
-        byte[] cursor = cursors[entry];
-        out.putInt(at + FlatRecords.STREAM, streams[entry])
+    /** Into a table of its own, so that each record is fetched from memory only once. */
+    private void writeEntry(LogRecord.Append batch, byte @Nullable [] cursor) {
+        int at = entries * FlatRecords.ENTRY_BYTES;
+        table.putInt(at + FlatRecords.STREAM, streams[entries])
                 .putInt(at + FlatRecords.ROWS, batch.rows())
                 .putLong(at + FlatRecords.TOKEN, batch.token())
                 .putLong(at + FlatRecords.OFFSET, batch.offset())
@@ -137,13 +144,9 @@ final class FlatWriter {
                 .putInt(at + FlatRecords.BATCH_LENGTH, batch.batch().length);
         SavedDigest digest = batch.digest();
         if (digest != null) {
-            out.putLong(at + FlatRecords.DIGEST, digest.all())
+            table.putLong(at + FlatRecords.DIGEST, digest.all())
                     .putLong(at + FlatRecords.DIGEST + Long.BYTES, digest.firstRow())
                     .putLong(at + FlatRecords.DIGEST + 2 * Long.BYTES, digest.lastRow());
         }
-        if (cursor != null) {
-            out.put(cursor);
-        }
-        out.put(batch.batch());
     }
 }

@@ -101,6 +101,10 @@ public final class AppendCalls {
         private @Nullable Runnable logging;
         private int waitingBytes;
 
+        // What the usual reply needs. By then the call and the record have long left the processor's cache.
+        private long nextOffset;
+        private boolean isOfAPart;
+
         QueuedAppend(Delivery delivery, @Nullable Tablet atHand, Completion<Reply> reply) {
             super(delivery.call());
             this.delivery = delivery;
@@ -174,6 +178,9 @@ public final class AppendCalls {
 
         private void keep(LogRecord.Append decoded) {
             record = decoded;
+            AppendKind kind = call.kind();
+            nextOffset = (kind instanceof AppendKind.Batch batch ? batch.offset() : 0) + decoded.rows();
+            isOfAPart = kind instanceof AppendKind.PartBatch;
             admission.decoded(call, decoded);
             queues.finish(this);
         }
@@ -238,14 +245,13 @@ public final class AppendCalls {
 
         private Reply replyTo(Outcome outcome) {
             if (outcome instanceof Outcome.Done done) {
-                long start = call.kind() instanceof AppendKind.Batch batch ? batch.offset() : 0;
-                return new Reply.Appended(start + record().rows(), done.unverified() ? true : null, stamp());
+                return new Reply.Appended(nextOffset, done.unverified() ? true : null, stamp());
             }
             return Replies.of(outcome);
         }
 
         private @Nullable Long stamp() {
-            return call.kind() instanceof AppendKind.PartBatch part
+            return isOfAPart && call.kind() instanceof AppendKind.PartBatch part
                     ? tablet().staged().stampOf(part.partId(), (int) part.index())
                     : null;
         }

@@ -220,9 +220,9 @@ public final class ShardState implements LogState {
         ByteBuffer batch = flat.batchOf(entry);
         (onlyGrows(head, tablet) ? lastGrown : lastChanged).add(tablet);
         rowlessFrom = Math.max(rowlessFrom, rowlessAfter(head));
-        long before = tablet.streams().sizeBytes();
+        long before = tablet.streams().entryBytes();
         Outcome outcome = tabletRecords.append(head, batch, tablet);
-        writerBytes += tablet.streams().sizeBytes() - before;
+        writerBytes += tablet.streams().entryBytes() - before;
         return outcome;
     }
 

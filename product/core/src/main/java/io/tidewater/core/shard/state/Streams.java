@@ -73,6 +73,11 @@ public final class Streams {
         return entryBytes + formerWriters.sizeBytes();
     }
 
+    /** The part of {@link #sizeBytes} that a batch can change. */
+    long entryBytes() {
+        return entryBytes;
+    }
+
     List<SavedTablet.FormerWriter> formerWriters() {
         return formerWriters.saved();
     }

@@ -49,6 +49,9 @@ public final class Tablet {
     private long place;
     private boolean removed;
 
+    /** Whether it is removed, or its home is dropped. Every append asks, and the home is one more object to fetch. */
+    private boolean dropped;
+
     // Kept by ActiveTablets. They lie here so that an append needs no look-up.
     ActiveTablets.@Nullable Meter meter;
     long lastWriteMillis;
@@ -75,6 +78,7 @@ public final class Tablet {
         this.generations = generations;
         this.cuts = new Cuts(home != null, cuts);
         this.home = home;
+        this.dropped = home != null && home.dropped();
     }
 
     /**
@@ -260,7 +264,7 @@ public final class Tablet {
     }
 
     public boolean isDropped() {
-        return removed || (home != null && home.dropped());
+        return dropped;
     }
 
     /** Whether the home still has to carry a creation, a schema change or a drop to the other tablets. */
@@ -326,6 +330,7 @@ public final class Tablet {
     void drop() {
         Home old = home();
         home = new Home(old.base(), old.published(), old.installedSchemas(), true);
+        dropped = true;
         generations.discard();
     }
 
@@ -340,6 +345,7 @@ public final class Tablet {
 
     void remove() {
         removed = true;
+        dropped = true;
         generations.discard();
     }
 
