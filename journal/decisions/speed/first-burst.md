@@ -1,3 +1,5 @@
+Superseded in part by [a node earns its load](../control/a-node-earns-its-load.md): a restarted node warms up before it joins, on two scratch nodes.
+
 # The first burst
 
 *Why is a first burst slow, and what still keeps it over 1 s?*
