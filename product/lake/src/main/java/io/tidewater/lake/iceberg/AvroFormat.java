@@ -1,5 +1,6 @@
 package io.tidewater.lake.iceberg;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -118,21 +119,33 @@ final class AvroFormat {
         byte[] encoded = block.toByteArray();
         // Avro asks for a random marker, so that the rows cannot contain it. A hash does that, and repeats.
         byte[] syncMarker = UUIDUtil.convert(UUID.nameUUIDFromBytes(encoded));
-        var file = new ByteArrayOutputStream(usualHeader.length + encoded.length + 256);
-        file.writeBytes(DataFileConstants.MAGIC);
-        putLong(file, usualEntries + properties.length / 2L);
-        file.writeBytes(usualHeader);
+        var start = new ByteArrayOutputStream();
+        start.writeBytes(DataFileConstants.MAGIC);
+        putLong(start, usualEntries + properties.length / 2L);
+        var middle = new ByteArrayOutputStream(160);
         for (int i = 0; i < properties.length; i += 2) {
-            putEntry(file, properties[i], properties[i + 1]);
+            putEntry(middle, properties[i], properties[i + 1]);
         }
-        putLong(file, 0);
-        file.writeBytes(syncMarker);
-        if (count > 0) {
-            putLong(file, count);
-            putBytes(file, encoded);
-            file.writeBytes(syncMarker);
+        putLong(middle, 0);
+        middle.writeBytes(syncMarker);
+        if (count == 0) {
+            return joined(start.toByteArray(), usualHeader, middle.toByteArray());
         }
-        return file.toByteArray();
+        putLong(middle, count);
+        putLong(middle, encoded.length);
+        return joined(start.toByteArray(), usualHeader, middle.toByteArray(), encoded, syncMarker);
+    }
+
+    private static byte[] joined(byte[]... parts) {
+        int length = 0;
+        for (byte[] part : parts) {
+            length += part.length;
+        }
+        ByteBuffer whole = ByteBuffer.allocate(length);
+        for (byte[] part : parts) {
+            whole.put(part);
+        }
+        return whole.array();
     }
 
     /** Writes the rows with no file round them, and returns how many there were. */
