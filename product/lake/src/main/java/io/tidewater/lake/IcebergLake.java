@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Base tables as Iceberg v2 tables of Parquet files. Thread-safe. */
 public final class IcebergLake implements Lake {
-    /** Room for about 20,000 tables of ten columns that each commit every ten minutes. */
+    /** Room for about 80,000 tables of ten columns, new or old. */
     public static final long DEFAULT_CACHE_BYTES = 256 << 20;
 
     private static final int MANIFESTS_AT_ONCE = 8;
