@@ -230,9 +230,9 @@ final class BatchHasher {
     /** Each mix waits for the one before it, so four chains side by side take little longer than one. */
     private long mixInLanes(int start, int end) {
         long first = STRIDE;
-        long second = 2 * STRIDE;
-        long third = 3 * STRIDE;
-        long fourth = 4 * STRIDE;
+        long second = first + STRIDE;
+        long third = second + STRIDE;
+        long fourth = third + STRIDE;
         int at = start;
         for (; at <= end - 4 * Long.BYTES; at += 4 * Long.BYTES) {
             first = mix(first + LittleEndian.getLong(in.bytes, at));
@@ -255,7 +255,7 @@ final class BatchHasher {
     /** Up to seven bytes as one number. Their count varies from value to value, so a loop's end would be wrongly predicted. */
     private long bigEndian(int start, int end) {
         if (end >= Long.BYTES) {
-            return (long) BIG_LONG.get(in.bytes, end - Long.BYTES) & ((1L << (end - start) * Byte.SIZE) - 1);
+            return (long) BIG_LONG.get(in.bytes, end - Long.BYTES) & ((1L << ((end - start) * Byte.SIZE)) - 1);
         }
         long number = 0;
         for (int at = start; at < end; at++) {

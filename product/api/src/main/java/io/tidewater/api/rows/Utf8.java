@@ -14,7 +14,7 @@ final class Utf8 {
         }
         if (to >= 8) {
             // The last few bytes in one read, since a loop over them would end where the processor does not expect.
-            seen |= LittleEndian.getLong(bytes, to - 8) & ~(-1L >>> 8 * (to - at));
+            seen |= LittleEndian.getLong(bytes, to - 8) & ~(-1L >>> (8 * (to - at)));
         } else {
             for (; at < to; at++) {
                 seen |= bytes[at];
