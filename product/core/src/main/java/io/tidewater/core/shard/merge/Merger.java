@@ -119,7 +119,8 @@ public final class Merger {
     /** A large pass takes longer to encode and to store, so to end with a burst's small ones it must start before them. */
     private Due latestStart(Tablet tablet, Due deadline) {
         long millis = Math.min(LONGEST_HEAD_START_MILLIS, tablet.generations().unmergedBytes() / BYTES_A_MILLISECOND);
-        return deadline.plus(Duration.ofMillis(-millis));
+        return deadline.plus(
+                Duration.ofMillis(-Math.max(millis, Demands.headStartOf(tablet).toMillis())));
     }
 
     /** How far the tablet has come with the generations through this one, given that they are not all published. */

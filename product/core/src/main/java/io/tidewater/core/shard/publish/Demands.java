@@ -7,6 +7,7 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * clients' calls bring it back. Runs on the loop.
  */
 public final class Demands {
+    private static final Duration HEAD_START = Duration.ofMillis(750);
+
     private static final class Demand {
         /** The generations through this one are to be merged and published without delay. */
         long generation;
@@ -155,7 +158,13 @@ public final class Demands {
     public Due dueOfUploads(Tablet tablet) {
         Due now = context.dueNow(tablet.ref().table());
         Due deadline = deadlineOf(tablet);
-        return now.isBefore(deadline.plus(Due.UNHURRIED)) ? deadline : now;
+        return (now.isBefore(deadline.plus(Due.UNHURRIED)) ? deadline : now)
+                .plus(headStartOf(tablet).negated());
+    }
+
+    /** A table of several tablets needs two more trips to the store than others, one after another. So its work goes ahead of theirs. */
+    public static Duration headStartOf(Tablet tablet) {
+        return tablet.definition().tablets() > 1 ? HEAD_START : Duration.ZERO;
     }
 
     @Nullable
