@@ -34,6 +34,7 @@ final class LoggedBatches {
     private long bytes;
 
     /** The batch must lie in an array. */
+    @SuppressWarnings("ReferenceEquality") // It must be the very same array.
     void add(long position, int schemaId, ByteBuffer batch) {
         if (NUMBERS * count == numbers.length) {
             numbers = Arrays.copyOf(numbers, NUMBERS * Math.max(LEAST_ROOM, 2 * count));
