@@ -77,7 +77,7 @@ public final class DeleteFiles {
         try {
             Footer.writeMagic(out);
             List<ColumnChunk> chunks = List.of(writePath(dataLocation, count, out), writePositions(packed, count, out));
-            long groupBytes = out.size() - Footer.MAGIC_BYTES;
+            int groupBytes = out.size() - Footer.MAGIC_BYTES;
             var group = new RowGroup(chunks, groupBytes, count)
                     .setFile_offset(Footer.MAGIC_BYTES)
                     .setTotal_compressed_size(groupBytes);

@@ -71,7 +71,7 @@ final class KeyTable {
         this.lost = new boolean[slots];
         this.filter = new long
                 [(int) Math.max(
-                                slots / 2 * FILTER_BITS_FOR_A_KEY,
+                                slots / 2L * FILTER_BITS_FOR_A_KEY,
                                 Math.min(AMPLE_FILTER_BITS, Long.highestOneBit(olderRows / 8)))
                         / Long.SIZE];
         this.filterShift = Long.SIZE - Integer.numberOfTrailingZeros(filter.length * Long.SIZE);
