@@ -79,7 +79,7 @@ final class KeysBenchmark {
         var warm = new ArrayList<Double>();
         var cold = new ArrayList<Double>();
         List<Lake.Upload> uploads = List.of();
-        int reads = 0;
+        int reads = 0; double objects = 0;
         for (long run = -Math.max(WARM_UPS, 1_000_000 / (tableRows / 50 + changes)); run < 2 * RUNS; run++) {
             List<Block> logged = List.of(table.logged(rows(changes, this::changedId, 5)));
             if (run >= RUNS) {
@@ -94,7 +94,7 @@ final class KeysBenchmark {
             reads = table.store.reads.size();
             uploads = version.uploads();
             table.publish(version);
-            if (run >= 0) {
+            if (run >= 0) { objects += (uploads.size() + 1.0) / (2 * RUNS);
                 pass.add((merged - began) / 1e6);
                 (run < RUNS ? warm : cold).add((ended - merged) / 1e6);
             }
@@ -104,15 +104,14 @@ final class KeysBenchmark {
         }
         Stream.of(pass, warm, cold).forEach(Collections::sort);
         System.out.printf(
-                "%d | %.1f | %.1f, %.1f | %.1f, %.1f | %d | %d | %d%n",
+                "%d | %.1f | %.1f, %.1f | %.1f, %.1f | %d | %.1f | %d%n",
                 changes,
                 pass.get(RUNS),
                 warm.get(RUNS / 2),
                 warm.getLast(),
                 cold.get(RUNS / 2),
                 cold.getLast(),
-                reads,
-                uploads.size() + 1,
+                reads, objects,
                 uploads.stream().mapToLong(upload -> upload.body().size()).sum() / 1000);
     }
 

@@ -49,19 +49,28 @@ public record PreparedRewrite(
         return finish(commit, table, Resolution.NONE, () -> {});
     }
 
-    /** The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was dropped. */
+    /**
+ * The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was
+ * dropped, or has {@linkplain #leavesRowsBehind left rows behind}.
+ */
     public Version finish(Commit commit, TableDefinition table, Resolution keys, Runnable afterDroppedValues) {
         List<Manifest> kept = keptOf(commit);
         boolean applied = applyTo(commit, table, keys);
         int dropped = FieldChange.lastIn(table, change -> change.to() == null);
-        if (applied && dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)) {
+        if (applied && (leavesRowsBehind() || (dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)))) {
             afterDroppedValues.run();
         }
         return commit.finish(
                 !applied || more || Policy.isDue(table, kept, 0) || Policy.hasWorkLeft(table, commit.manifests()));
     }
 
-    private List<Manifest> keptOf(Commit commit) {
+    /**
+ * Whether it has dropped superseded rows or expired markers. Older snapshots still reach those, where no later delete would find them, so
+ * those snapshots must go in time.
+ */
+boolean leavesRowsBehind() { return added.rows() < removed.rows(); }
+
+private List<Manifest> keptOf(Commit commit) {
         Set<String> oldPaths = oldManifests.stream().map(Manifest::path).collect(toSet());
         return commit.manifests().stream()
                 .filter(manifest -> !oldPaths.contains(manifest.path()))
