@@ -47,16 +47,23 @@ final class KeysBenchmark {
     }
 
     public static void main(String[] args) {
+        // Tables grow as they are measured, so the compiler warms up on others.
+        for (int run = 0; run < 30; run++) {
+            var small = new KeysBenchmark(10_000, args[1]);
+            small.fill();
+            small.measure(3_000);
+        }
         var benchmark = new KeysBenchmark(Long.parseLong(args[0]), args[1]);
-        benchmark.fill();
+        System.out.printf("one commit of all the rows: %.0f ms%n", benchmark.fill());
         System.out.println(
                 "changes | pass ms | commit ms, worst | after a takeover, worst | its reads | objects | their kB");
         for (int changes : List.of(3_000, 300_000)) {
-            benchmark.measure(changes);
+            System.out.println(benchmark.measure(changes));
         }
     }
 
-    private void fill() {
+    /** Returns the milliseconds of the first commit. */
+    private double fill() {
         // Room for all the keys, which a node would have on its disk.
         table.cacheBytes = 4L << 30;
         table.changeOwner();
@@ -66,21 +73,23 @@ final class KeysBenchmark {
         }
         long began = cpuNanos();
         table.commit(merges.toArray(Merge[]::new));
-        System.out.printf("one commit of all the rows: %.0f ms%n", (cpuNanos() - began) / 1e6);
+        double millis = (cpuNanos() - began) / 1e6;
         table.commit(LongStream.iterate(tableRows / 10, left -> left > 0, left -> left - FILE_ROWS)
                 .mapToObj(left ->
                         table.merge(0, 1, rows((int) Math.min(FILE_ROWS, left), () -> random.nextLong(tableRows), 0)))
                 .toArray(Merge[]::new));
+        return millis;
     }
 
     /** Rounds of maintenance run between a small table's commits, and are not timed. A large table keeps its many files. */
-    private void measure(int changes) {
+    private String measure(int changes) {
         var pass = new ArrayList<Double>();
         var warm = new ArrayList<Double>();
         var cold = new ArrayList<Double>();
         List<Lake.Upload> uploads = List.of();
-        int reads = 0; double objects = 0;
-        for (long run = -Math.max(WARM_UPS, 1_000_000 / (tableRows / 50 + changes)); run < 2 * RUNS; run++) {
+        int reads = 0;
+        double objects = 0;
+        for (int run = -WARM_UPS; run < 2 * RUNS; run++) {
             List<Block> logged = List.of(table.logged(rows(changes, this::changedId, 5)));
             if (run >= RUNS) {
                 table.changeOwner();
@@ -94,7 +103,8 @@ final class KeysBenchmark {
             reads = table.store.reads.size();
             uploads = version.uploads();
             table.publish(version);
-            if (run >= 0) { objects += (uploads.size() + 1.0) / (2 * RUNS);
+            if (run >= 0) {
+                objects += (uploads.size() + 1.0) / (2 * RUNS);
                 pass.add((merged - began) / 1e6);
                 (run < RUNS ? warm : cold).add((ended - merged) / 1e6);
             }
@@ -103,15 +113,16 @@ final class KeysBenchmark {
             }
         }
         Stream.of(pass, warm, cold).forEach(Collections::sort);
-        System.out.printf(
-                "%d | %.1f | %.1f, %.1f | %.1f, %.1f | %d | %.1f | %d%n",
+        return String.format(
+                "%d | %.1f | %.1f, %.1f | %.1f, %.1f | %d | %.1f | %d",
                 changes,
                 pass.get(RUNS),
                 warm.get(RUNS / 2),
                 warm.getLast(),
                 cold.get(RUNS / 2),
                 cold.getLast(),
-                reads, objects,
+                reads,
+                objects,
                 uploads.stream().mapToLong(upload -> upload.body().size()).sum() / 1000);
     }
 

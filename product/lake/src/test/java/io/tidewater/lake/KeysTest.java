@@ -1,7 +1,5 @@
 package io.tidewater.lake;
 
-import java.nio.charset.StandardCharsets;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.lake.keys.KeyHistory;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,25 +203,28 @@ class KeysTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aSupersededValueThatAFilterNamesLeavesAnIdleTable(boolean roundComesFirst) {
-table = TestTable.keyed("id long, secret string", new PrimaryKey.ByName(List.of("id"), null, false), List.of());
-table.append(Rows.of(table.schema(), 2, id -> Arrays.asList(id, id == 0 ? "hunter2" : "a", null)));
-table.append(Rows.of(table.schema(), 1, id -> Arrays.asList(id, "changed", null)));
-Predicate<byte[]> tells = bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("hunter2");
-if (roundComesFirst) { table.finish(table.startRewrite()); }
+    @ValueSource(booleans = {false, true})
+    void aSupersededValueThatAFilterNamesLeavesAnIdleTable(boolean roundComesFirst) {
+        table = TestTable.keyed("id long, secret string", new PrimaryKey.ByName(List.of("id"), null, false), List.of());
+        table.append(Rows.of(table.schema(), 2, id -> Arrays.asList(id, id == 0 ? "hunter2" : "a", null)));
+        table.append(Rows.of(table.schema(), 1, id -> Arrays.asList(id, "changed", null)));
+        Predicate<byte[]> tells = bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("hunter2");
+        if (roundComesFirst) {
+            table.finish(table.startRewrite());
+        }
 
-assertThat(table.delete("secret = 'hunter2'")).isZero();
-assertThat(table.store.objects.values()).anyMatch(tells);
-assertThat(table.base.purgeAtMillis()).isLessThanOrEqualTo(table.nowMillis + table.lake.purgeDelay().toMillis());
-table.advance(table.lake.purgeDelay());
-table.finish(table.startRewrite());
+        assertThat(table.delete("secret = 'hunter2'")).isZero();
+        assertThat(table.store.objects.values()).anyMatch(tells);
+        assertThat(table.base.purgeAtMillis())
+                .isLessThanOrEqualTo(table.nowMillis + table.lake.purgeDelay().toMillis());
+        table.advance(table.lake.purgeDelay());
+        table.finish(table.startRewrite());
 
-assertThat(table.store.objects.values()).noneMatch(tells);
-assertThat(table.rows()).hasSize(2);
-}
+        assertThat(table.store.objects.values()).noneMatch(tells);
+        assertThat(table.rows()).hasSize(2);
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(strings = {"-d0-", ".deletes.parquet"})
     void aDamagedFileIsNamedAndNeverSkipped(String kind) {
         append("1=1", "1=2", "2=1");

@@ -29,6 +29,9 @@ final class KeyedRound implements StandingRows {
     /** A file is rewritten once one in so many of its rows would be left behind. So a row is copied about twice for each change. */
     private static final int WORN_DIVISOR = 3;
 
+    /** Most commits write a delete file for each small file. Those requests cost more than copying so many bytes in every round. */
+    private static final long ALWAYS_JOINED_BYTES = 1 << 20;
+
     /** @param forgottenThrough the newest stamp of an expired marker that was not copied, or 0 */
     private record Copied(BitSet superseded, long rows, long forgottenThrough) {}
 
@@ -68,7 +71,10 @@ final class KeyedRound implements StandingRows {
     }
 
     @Override
-    public long countIn(DataFile file) {
+    public long weightOf(DataFile file) {
+        if (file.fileSizeInBytes() < ALWAYS_JOINED_BYTES) {
+            return 1;
+        }
         DeleteEntry entry = version.deletes().entryOf(file);
         return file.recordCount() - (entry == null ? 0 : entry.counts().superseded());
     }

@@ -22,8 +22,8 @@ public interface StandingRows {
 
     StandingRows ALL = new StandingRows() {};
 
-    /** How many of the file's rows stand. It reads nothing. */
-    default long countIn(DataFile file) {
+    /** The file's size in rows, as it counts when a round chooses which files to join. It reads nothing. */
+    default long weightOf(DataFile file) {
         return file.recordCount();
     }
 

@@ -68,7 +68,7 @@ final class Compaction {
         this.currentSpec = currentSpec;
         this.standing = standing;
         this.plan = Policy.plan(
-                files.stream().filter(file -> !aside.contains(file.location())).toList(), standing::countIn);
+                files.stream().filter(file -> !aside.contains(file.location())).toList(), standing::weightOf);
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
                 .filter(file -> FileSchemas.idIn(file.location()) < needed
@@ -111,7 +111,7 @@ final class Compaction {
             if (sound.size() < 2) {
                 continue;
             }
-            for (List<DataFile> group : widths.divide(sound, standing::countIn)) {
+            for (List<DataFile> group : widths.divide(sound, standing::weightOf)) {
                 joined = joined.thenComposeAsync(_ -> join(group, rewriter), executor);
             }
         }

@@ -198,12 +198,14 @@ public final class Policy {
     }
 
     /**
- * Whether a round's manifests have entries for the files that it has replaced. With a primary key they have none, since such an entry
- * quotes the bounds of superseded rows, and no stock reader can follow that table's snapshots anyway.
- */
-static boolean listsReplacedFiles(TableDefinition table) { return table.primaryKey() == null; }
+     * Whether a round's manifests have entries for the files that it has replaced. With a primary key they have none, since such an entry
+     * quotes the bounds of superseded rows, and no stock reader can follow that table's snapshots anyway.
+     */
+    static boolean listsReplacedFiles(TableDefinition table) {
+        return table.primaryKey() == null;
+    }
 
-static boolean isAside(Manifest manifest) {
+    static boolean isAside(Manifest manifest) {
         return manifest.path().indexOf(ASIDE, manifest.path().lastIndexOf('/')) >= 0;
     }
 

@@ -50,14 +50,16 @@ public record PreparedRewrite(
     }
 
     /**
- * The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was
- * dropped, or has {@linkplain #leavesRowsBehind left rows behind}.
- */
+     * The same, and runs {@code afterDroppedValues} once its snapshot is added if that has replaced files from before a column was
+     * dropped, or has {@linkplain #leavesRowsBehind left rows behind}.
+     */
     public Version finish(Commit commit, TableDefinition table, Resolution keys, Runnable afterDroppedValues) {
         List<Manifest> kept = keptOf(commit);
         boolean applied = applyTo(commit, table, keys);
         int dropped = FieldChange.lastIn(table, change -> change.to() == null);
-        if (applied && (leavesRowsBehind() || (dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)))) {
+        if (applied
+                && (leavesRowsBehind()
+                        || (dropped > 0 && replacedKeys.stream().anyMatch(key -> FileSchemas.idIn(key) < dropped)))) {
             afterDroppedValues.run();
         }
         return commit.finish(
@@ -65,12 +67,14 @@ public record PreparedRewrite(
     }
 
     /**
- * Whether it has dropped superseded rows or expired markers. Older snapshots still reach those, where no later delete would find them, so
- * those snapshots must go in time.
- */
-boolean leavesRowsBehind() { return added.rows() < removed.rows(); }
+     * Whether it has dropped superseded rows or expired markers. Older snapshots still reach those, where no later delete would find them, so
+     * those snapshots must go in time.
+     */
+    boolean leavesRowsBehind() {
+        return added.rows() < removed.rows();
+    }
 
-private List<Manifest> keptOf(Commit commit) {
+    private List<Manifest> keptOf(Commit commit) {
         Set<String> oldPaths = oldManifests.stream().map(Manifest::path).collect(toSet());
         return commit.manifests().stream()
                 .filter(manifest -> !oldPaths.contains(manifest.path()))

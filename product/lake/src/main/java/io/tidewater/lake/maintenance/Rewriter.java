@@ -223,10 +223,13 @@ public final class Rewriter {
                 write(all, unfit, List.of(), Kind.SETTLED, oldestSchemaOf(unfit), Policy.ASIDE);
             }
             // A removed file's entry is as long as any, and a round may remove several manifests' worth.
-            List<DataFile> listed = Policy.listsReplacedFiles(table) ? removed : List.of(); boolean apart = listed.size() > perManifest / 4; for (List<DataFile> part : evenly(apart ? listed : List.of(), perManifest)) {
+            List<DataFile> listed = Policy.listsReplacedFiles(table) ? removed : List.of();
+            boolean apart = listed.size() > perManifest / 4;
+            for (List<DataFile> part : evenly(apart ? listed : List.of(), perManifest)) {
                 write(all, List.of(), part, Kind.WORKING, table.schemaId());
             }
-            if (!working.isEmpty() || (!apart && !listed.isEmpty())) { write(all, working, apart ? List.of() : listed, Kind.WORKING, oldestSchemaOf(working));
+            if (!working.isEmpty() || (!apart && !listed.isEmpty())) {
+                write(all, working, apart ? List.of() : listed, Kind.WORKING, oldestSchemaOf(working));
             }
             var uploads = new ArrayList<>(compacted.added().uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));

@@ -349,13 +349,17 @@ public final class Sifter {
                         uploads);
                 var dropped = new ArrayList<ManifestEntry>();
                 write(
-                        Iterators.map(all.filter(leaves).filter(file -> Policy.listsReplacedFiles(table) || !splitting.wasSplit(file)).iterator(), file -> {
-                            ManifestEntry entry = entryOf(file, addedBy);
-                            if (!splitting.wasSplit(file)) {
-                                dropped.add(entry.withoutStatistics());
-                            }
-                            return entry;
-                        }),
+                        Iterators.map(
+                                all.filter(leaves)
+                                        .filter(file -> Policy.listsReplacedFiles(table) || !splitting.wasSplit(file))
+                                        .iterator(),
+                                file -> {
+                                    ManifestEntry entry = entryOf(file, addedBy);
+                                    if (!splitting.wasSplit(file)) {
+                                        dropped.add(entry.withoutStatistics());
+                                    }
+                                    return entry;
+                                }),
                         Kind.WORKING,
                         oldestSchema,
                         uploads);
@@ -431,8 +435,11 @@ public final class Sifter {
             return false;
         }
         if (removal.doomed().isEmpty()) {
-if (removal.split().leavesRowsBehind()) { commit.changeProperties(properties -> history.purgingBefore(commit.sequence(), properties, nowMillis)); }
-return true; }
+            if (removal.split().leavesRowsBehind()) {
+                commit.changeProperties(properties -> history.purgingBefore(commit.sequence(), properties, nowMillis));
+            }
+            return true;
+        }
         long listedAt = commit.sequence();
         long deleteId = SnapshotIds.ofStepFrom(commit.parent(), listedAt + 1, nowMillis);
         var kept = new ArrayList<>(commit.manifests());
