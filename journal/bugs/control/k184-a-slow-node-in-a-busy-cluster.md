@@ -1,6 +1,6 @@
-# K184: a slow node that is offered over half its capacity keeps its shards (open)
+# K184: a slow node that is offered over half its capacity keeps its shards
 
-**Found by** `LoadedPlacementTest.soIsOneInABusyCluster`, which is still an expected failure. [Two earlier cures](../../decisions/control/what-kept-a-slow-node-from-relief.md) cascaded. Five more were tried, on seeds 1 to 3.
+**Found by** `LoadedPlacementTest.soIsOneInABusyCluster`, which was long an expected failure. [Two earlier cures](../../decisions/control/what-kept-a-slow-node-from-relief.md) cascaded. Five more were tried, on seeds 1 to 3.
 
 | a busy node may be emptied if | relieved | `aHeavyUnevenLoad`: takeovers |
 | --- | --- | --- |
@@ -12,4 +12,4 @@
 | and within a tenth of the median load | 1 | 21, 25, 22, and one seed fails |
 
 Each emptied sound nodes whose load had passed their capacity for a moment, which is the cascade again. That test stores no rows, so it cannot use [the measure that tells the two apart](../../decisions/control/full-or-broken.md).
-Next to try: lift the veto for a node whose rows are in arrears, in a rig that stores them.
+**Fixed** by comparing the node's load with the median node's over both 5 s and 30 s, where each try above used one of them. See [why a node is slow](../../decisions/control/why-a-node-is-slow.md#a-slow-link-in-a-busy-cluster).

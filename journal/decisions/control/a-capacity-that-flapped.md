@@ -1,3 +1,5 @@
+Superseded by [asking the node why it is slow](why-a-node-is-slow.md).
+
 # A node's capacity halves or doubles
 
 ## The problem

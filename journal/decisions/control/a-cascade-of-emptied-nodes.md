@@ -1,3 +1,5 @@
+Superseded by [asking the node why it is slow](why-a-node-is-slow.md).
+
 # A cluster without room emptied one node after another
 
 ## The problem

@@ -1,3 +1,5 @@
+Superseded by [asking the node why it is slow](why-a-node-is-slow.md).
+
 # Telling a full node from a broken one
 
 ## The one cause
