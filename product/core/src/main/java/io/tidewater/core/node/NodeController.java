@@ -303,6 +303,7 @@ final class NodeController implements Claims.Listener {
     private void tick() {
         loop.schedule(timing.tick(), this::tick);
         membership.tick();
+        pools.tick(membership.delay().isQueueing());
         levels.tick();
         storeAccess.tick();
         coolDown();

@@ -73,6 +73,7 @@ final class Backlog {
     private final Supplier<WorkerPool> workers;
     private final CatchUp catchUp;
     private final RecentUsage recentUsage;
+    private final FloodWindow window = new FloodWindow();
     private final Set<RowMemory.Line> lines = new LinkedHashSet<>();
     private final Settings settings;
     private final MemoryPool memory;
@@ -85,12 +86,14 @@ final class Backlog {
     private final Map<TableName, Long> unmergedByTable = new HashMap<>();
 
     private long comingBytes;
+    private long queuedBytes;
     private long promisedBytes;
     private long unmergedBytes;
     private long floodedUntilNanos;
     private long mostWaitUntilNanos;
     private long unrivalledNanos;
     private boolean floodPauses;
+    private boolean floodIsConfined;
     private boolean lookDue;
     private volatile boolean wanted;
 
@@ -141,6 +144,17 @@ final class Backlog {
 
     private boolean isNearlyFull() {
         return memory.heldBytes() > memory.limitBytes() / 4 * 3;
+    }
+
+    void tick(boolean queueing) {
+        // What writers had waiting during a takeover is no flood.
+        window.tick(queueing && !catchUp.isOn());
+        // If most tables are busy, holding them back would spare few and slow the rest.
+        floodIsConfined = window.isOn() && recentUsage.areFewBusy();
+    }
+
+    private boolean isOfFlood(RowMemory.Writer writer) {
+        return greedOf(writer, Turn.BYTES) > GREED_OF_A_FLOOD;
     }
 
     boolean isFlooded() {
@@ -226,6 +240,7 @@ final class Backlog {
         public void queued(long bytes) {
             if (!closed) {
                 memory.add(bytes - queued);
+                queuedBytes += bytes - queued;
                 queued = bytes;
             }
         }
@@ -311,6 +326,9 @@ final class Backlog {
 
         @Override
         public boolean isKeptForOthers(Writer writer, long waitingBytes) {
+            if (floodIsConfined && isOfFlood(writer) && window.holdsBack(comingBytes + queuedBytes)) {
+                return true;
+            }
             if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(writer, waitingBytes) > GREED_OF_A_FLOOD) {
                 return true;
             }
@@ -330,8 +348,11 @@ final class Backlog {
         /** While there is plenty, nobody's share matters, and an append is spared the look-ups. */
         @Override
         public void letIn(Writer writer, int rowBytes) {
-            if (isShort()) {
+            if (isShort() || window.isOn()) {
                 recentUsage.add(writer, Turn.costOf(rowBytes));
+            }
+            if (window.isOn()) {
+                window.letIn(Turn.costOf(rowBytes), isOfFlood(writer));
             }
         }
 

@@ -63,6 +63,11 @@ public final class Pools {
         return schemas;
     }
 
+    /** Told at each tick whether tasks have just had to wait for the node's loop or its sockets' threads. */
+    public void tick(boolean queueing) {
+        backlog.tick(queueing);
+    }
+
     /** Whether writers have lately waited for room. */
     public boolean isFlooded() {
         return backlog.isFlooded();

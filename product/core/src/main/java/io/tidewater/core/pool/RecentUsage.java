@@ -56,6 +56,21 @@ final class RecentUsage {
         }
     }
 
+    /** Whether at most half of the tables have lately had over a third of what the busiest has. */
+    boolean areFewBusy() {
+        long most = 0;
+        for (Account namespace : all.parts.values()) {
+            most = Math.max(most, namespace.mostOfAPart);
+        }
+        int busyLessQuiet = 0;
+        for (Account namespace : all.parts.values()) {
+            for (Account table : namespace.parts.values()) {
+                busyLessQuiet += 3 * table.bytes > most ? 1 : -1;
+            }
+        }
+        return busyLessQuiet <= 0;
+    }
+
     /** Whether so many are most of the tables that have lately been let in. It takes some bytes to see them all. */
     boolean areMost(int tables) {
         int known = all.parts.values().stream()

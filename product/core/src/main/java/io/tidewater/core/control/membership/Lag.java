@@ -16,6 +16,7 @@ final class Lag {
     private final Timing timing;
     private final List<Probe> probes = new CopyOnWriteArrayList<>();
     private final Waits waits = new Waits();
+    private long lastNanos;
     private long laggingUntilNanos;
     private long jammedUntilNanos;
 
@@ -58,7 +59,8 @@ final class Lag {
         // A node that is late misses ticks, and each sample stands for those too.
         long missed = Math.min(loopNanos, timing.failureTimeout().toNanos())
                 / timing.tick().toNanos();
-        waits.sample(Math.max(worst, answered), 1 + missed);
+        lastNanos = Math.max(worst, answered);
+        waits.sample(lastNanos, 1 + missed);
         if (worst > timing.suspicion().toNanos()) {
             // It has to last until a peer has read it in a heartbeat.
             laggingUntilNanos = now + timing.failureTimeout().toNanos();
@@ -77,6 +79,10 @@ final class Lag {
     /** Whether tasks have been prompt in every queue for most of the last seconds. */
     boolean hasSpareTime() {
         return waits.highMillis() <= timing.prompt().toMillis();
+    }
+
+    boolean isQueueing() {
+        return lastNanos > timing.harmlessAnswer().toNanos();
     }
 
     boolean isLagging() {

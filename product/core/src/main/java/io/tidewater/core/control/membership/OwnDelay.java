@@ -44,6 +44,11 @@ public final class OwnDelay {
         slownessNanos = Math.max(slownessNanos, timing.failureTimeout().toNanos() * percent / 100);
     }
 
+    /** Whether tasks had to queue for this node's threads at the last tick. */
+    public boolean isQueueing() {
+        return lag.isQueueing();
+    }
+
     public boolean isLagging() {
         return lag.isLagging();
     }

@@ -67,7 +67,7 @@ public final class Backpressure {
     public @Nullable String obstacleFor(Tablet tablet, @Nullable String bearer, long waitingBytes) {
         return memory.isKeptForOthers(new RowMemory.Writer(tablet.ref().table(), bearer), waitingBytes)
                         && !context.logIsStuck()
-                ? "rows come faster than they can be packed, and what is left of row-memory is kept for quieter tables"
+                ? "rows come faster than this node can log and pack them, and what is left of its time and its row-memory is kept for quieter tables"
                 : refusalFor(tablet, bearer);
     }
 
