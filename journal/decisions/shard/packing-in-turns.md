@@ -33,4 +33,4 @@ The reference load is hardly touched: with even turns it holds 470 MB at most. A
 | before | 33% | 48% |
 | after | 19% | 24% |
 
-FULLSIZE
+It has not yet been timed at full size.

@@ -29,17 +29,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PoolsTest {
     private final WorkerPoolTest.Loop loop = new WorkerPoolTest.Loop();
     private final List<String> ranOn = new ArrayList<>();
-    private final Pools pools = new Pools(Settings.defaults(), NodeMemory.ample(Settings.defaults()), new Environment(
-                loop,
-                threads("normal"),
-                threads("chores"),
-                threads("low"),
-                1,
-                new RetryingStore(new MemoryBucket(), loop),
-                unused(Transport.class),
-                unused(Lake.class),
-                unused(PackCache.class),
-                unused(RowDecoder.class)));
+    private final Pools pools = new Pools(
+            Settings.defaults(),
+            NodeMemory.ample(Settings.defaults()),
+            new Environment(
+                    loop,
+                    threads("normal"),
+                    threads("chores"),
+                    threads("low"),
+                    1,
+                    new RetryingStore(new MemoryBucket(), loop),
+                    unused(Transport.class),
+                    unused(Lake.class),
+                    unused(PackCache.class),
+                    unused(RowDecoder.class)));
     private final RowMemory rows = pools.leaseTo(ShardId.root(0, 1)).rows();
 
     @Test

@@ -1,0 +1,29 @@
+# Passes on the standby, or quicker draining
+
+*Should a slow node lend its passes to its standby, or give up its shards?*
+
+## The problem
+
+In `slow-node`, one of three nodes gets 40% of its processor time from two seconds before a burst. Its third of the checkpoints took 5 s, while the other two nodes had cores to spare.
+A pass needs only a tablet's rows, and the standby has the packs. So the workers could be one pool for the whole cluster. [An earlier try](idle-nodes-take-passes.md) sent the rows and took the files back, and was dropped once passes had become cheap.
+
+## The two designs
+
+| design | how it works | commit |
+| --- | --- | --- |
+| lending | A starved owner sends the standby a pass's pack ranges, its unpacked rows and a key prefix with a new upload number. The standby makes and stores the files. The owner commits them, so R8 holds. After a failure the owner runs the pass itself, under another number, so R12 holds | "Try running a starved owner's passes on its standby, in place of draining it" |
+| draining | The placer [drains a starved node within a second](../control/why-a-node-is-slow.md) | kept |
+
+## Measured
+
+The simulator's form of the workload, on three seeds. These are the burst's p99s, in seconds.
+
+| design | p99s, from best to worst |
+| --- | --- |
+| neither | 3.07, 3.17, 3.57 |
+| lending | 1.57, 1.67, 1.69 |
+| draining | 1.63, 1.77, 1.87 |
+
+The simulator flatters lending. It prices a pass at 7 ms and a commit at nothing but its requests, where a real pass is now about a third of a checkpoint's 6 ms.
+
+It has not yet been timed at full size.
