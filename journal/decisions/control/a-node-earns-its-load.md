@@ -1,5 +1,7 @@
 # A node earns its load: it warms up before it joins, and is ready only with its share
 
+*Why did a rolling restart stall writes?*
+
 ## The problem
 
 A rolling restart under the reference load (`roll`) had 11 to 19 seconds with an append p99 over 1 s, and bursts of 3.2 to 6.6 s against a calm 1.4 s.
@@ -22,7 +24,7 @@ It then sat at 3.6 of its 4 cores for over 24 s. A cold JVM needs about three ti
 ## Measured
 
 Single runs on a quiet 32-core machine, `--deployed`. The second row is `roll` shortened to 112 s, with a burst every 20 s. It had points 1 to 4, and also
-[cheaper passes, commits and connections](../speed), so its calm burst is quicker. The points were not timed apart at this size.
+cheaper passes, commits and connections, so its calm burst is quicker. The points were not timed apart at this size.
 
 | | seconds with an append p99 over 1 s | longest gap, s | bursts' p99, s (the first is calm) | one restart, s |
 | --- | --- | --- | --- | --- |

@@ -1,8 +1,10 @@
 # A quicker cold restart: fewer round trips, peers first, and no referees
 
+*Why did a restart of every node stop writes for half a minute, and what is left of that?*
+
 ## The problem
 
-After every node had been killed and wiped under the reference load (`cold-restart`), some table took no write for 22 to 35 s beyond the outage. The aim is 10 s.
+After every node had been killed and wiped under the reference load (`cold-restart`), some table took no write for 22 to 45 s beyond the outage. The aim is 10 s.
 Earlier profiles blamed uncompiled code. On a quiet machine, though, the nodes used only one or two of their four cores for the first 15 s. They were waiting.
 
 ## How it was measured
@@ -19,11 +21,11 @@ A node now logs how long each phase of its start took, and `scripts/timeline` pr
 | The buckets are tested side by side, and so are each test's parts | small: that phase | 2.6 s | 1.5 s; 1.3 s at full size |
 | A late read of those tests is sent again after 300 ms | the same phase, in a run that met one of the store's stalls | 3.6 s | not met again in two runs |
 | Peers' handshakes go first, and are answered during the replay | simulated: append p99 | 28.6 s | 8.5 s |
-| No referee is asked if all have refused a dial and have new runs | dials by a client, in a unit test | 3 | 1 |
-| Training freezes the surviving node for 3 s, for a backlog and a crowd | small: methods compiled without a profile in the first 10 s | 74 | 83: no gain shown |
+| No referee is asked if all have refused a dial and have new runs | dials by a client of two nodes, in a unit test | 2 | 1 |
+| Training freezes the surviving node for 3 s, for a backlog and a crowd | small: methods compiled without a profile in the first 10 s | 76 | 83: no gain shown |
 | A backlog does not pause for checkpoints, as a flood does for up to 5 s | not measured alone | | |
 
-With the first, second, fourth and fifth, a full run had a gap of **16.6 s beyond the outage,** against 23.4 s before. The nodes listened after 4.4 to 5.1 s: the JVM took 0.45 s,
+With the first, second, fourth and fifth, and other work on appends and passes, a full run had a gap of **16.6 s beyond the outage,** against 23.4 s before. The nodes listened after 4.4 to 5.1 s: the JVM took 0.45 s,
 the buckets 1.3, wiring 0.3, joining 0.5 and the replay 2. Half of the streams had an answer 11 s after the outage, and the last table 5.5 s later.
 The small run, with every change and cheaper appends and passes, had 7.7 s, and 12.0 s on a slower minute with a third less memory for rows.
 

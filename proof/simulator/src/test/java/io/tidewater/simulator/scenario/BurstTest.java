@@ -90,6 +90,24 @@ class BurstTest {
     }
 
     @Test
+    void aMergeThatFellDueInAnOutageWaitsUntilTheNewOwnerHasCaughtUp() {
+        try (var story = new Story(Story.hasty().mergeAge(Duration.ofMinutes(1)), 1)) {
+            story.write(5);
+            story.cluster.machines().forEach(Machine::kill);
+            story.pass(70);
+            var merges = story.hold(Story.uploading(".data"));
+            story.cluster.machines().forEach(Machine::start);
+            story.until(() -> story.count(Count.TAKEOVERS) > 0);
+
+            story.pass(2);
+            assertThat(merges.hits()).isZero();
+            story.pass(3);
+            assertThat(merges.hits()).isPositive();
+            merges.lift();
+        }
+    }
+
+    @Test
     void tablesThatABurstLeftRawGetOneRoundEachOnceTheyRest() {
         try (var story = new Story(Story.hasty().workers(3).mergeAge(Duration.ofSeconds(20)), 1)) {
             List<TableName> tables = createWithRows(story, 12);
