@@ -79,9 +79,9 @@ record ManifestReader(Manifest manifest, Types.@Nullable StructType partition) {
         var values = new AvroFormat.Row(new Object[type.fields().size()]);
         for (int i = 0; i < values.size(); i++) {
             Object value = stored.get(i);
-            values.set(
-                    i,
-                    value == null ? null : convert(value, type.fields().get(i).type()));
+            if (value != null) {
+ values.set(i, convert(value, type.fields().get(i).type()));
+}
         }
         return values;
     }
