@@ -80,8 +80,8 @@ record ManifestReader(Manifest manifest, Types.@Nullable StructType partition) {
         for (int i = 0; i < values.size(); i++) {
             Object value = stored.get(i);
             if (value != null) {
- values.set(i, convert(value, type.fields().get(i).type()));
-}
+                values.set(i, convert(value, type.fields().get(i).type()));
+            }
         }
         return values;
     }

@@ -13,6 +13,7 @@ import io.tidewater.bench.history.Recording;
 import io.tidewater.bench.history.RowIds;
 import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
+import io.tidewater.bench.plan.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -74,6 +75,24 @@ class JudgeTest {
         assertThat(List.of(Kind.DUPLICATED, Kind.LOST, Kind.WRONG))
                 .map(findings::count)
                 .containsExactly(10L, 3L, 1L);
+    }
+
+    @Test
+    void aReadHasAllOfATablesPastOrNoneAndTheFinalReadHasAll() {
+        Table old = Workloads.plan(
+                        "", "'past': {'days': 3, 'commits': 2}, 'tables': 1, 'jobs': {'count': 1, 'flush_ms': 1000}")
+                .tables()
+                .getFirst();
+        var early = new Claim("it", old, new Moment(0, 0), 0);
+        var last = new Claim("it", old, Moment.END, 0);
+        judge.judgeRead(early, rows(0, 0));
+        judge.judgeRead(last, rows(-5, 20));
+        assertThat(findings.descriptions()).isEmpty();
+
+        judge.judgeRead(early, rows(-4, 0));
+        judge.judgeRead(last, rows(0, 20));
+        judge.judgeRead(last, rows(-7, 20));
+        assertThat(List.of(Kind.LOST, Kind.WRONG)).map(findings::count).containsExactly(6L, 2L);
     }
 
     private static List<StreamState> streamAt(long offset, String cursor) {
