@@ -15,7 +15,7 @@ This entry settles names, fields and rules beforehand. **None of it is built by 
 
 | feature | takes these names |
 | --- | --- |
-| flat log | envelope kind `R`; records `batches` and `number`; `stream-entry.number` |
+| flat log | envelope kind `R` |
 | keys | `definition.primary_key`, `tablet.primary_key`, `rules.keep_deletes_millis`, `staged-batch.place`; files `.deletes.parquet` and `.deletes.avro` |
 | versions on demand | `rules.publishes_every_merge`, `namespace.publishes_every_merge`; the folder `offline/` |
 | names of metadata files | `base.name_form` |
@@ -23,6 +23,9 @@ This entry settles names, fields and rules beforehand. **None of it is built by 
 `docs/format.cddl` lists what else level 5 has gained. Among that is `uploaded.in_order`, which keys rely on.
 
 ## The flat log
+
+**This section is the first design, and was not built as it stands.** A stream's number lasts for one object, so there is no `batches` or `number` record and no new field.
+[The flat log](the-flat-log.md) says why.
 
 The aim is that a replay builds no object for an append, and that the stored bytes also serve as the rows in memory. A prototype of that took 0.8 µs an append on owner and standby together, where today's log takes 22.
 
