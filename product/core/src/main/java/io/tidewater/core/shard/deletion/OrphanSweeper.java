@@ -51,13 +51,12 @@ public final class OrphanSweeper {
     private CompletableFuture<Void> round(Runnable onStep) {
         stepped = onStep;
         CompletableFuture<Void> firstLooks = Futures.allOf(context.state().ledger().epochs().stream()
-                .map(epoch ->
-                        epoch.endedAtMillis() == null ? sweepOwn(epoch) : sweepEnded(epoch, epoch.endedAtMillis()))
+                .map(epoch -> epoch.endedAtMillis() == null ? sweepOwn() : sweepEnded(epoch, epoch.endedAtMillis()))
                 .toArray(CompletableFuture[]::new));
         return Futures.allOf(firstLooks, late.round(onStep));
     }
 
-    private CompletableFuture<Void> sweepOwn(UploadEpoch epoch) {
+    private CompletableFuture<Void> sweepOwn() {
         long now = context.env().loop().nanoTime();
         if (now - ownDueNanos < 0) {
             return Futures.done();
