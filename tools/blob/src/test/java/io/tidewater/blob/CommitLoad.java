@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -105,7 +106,7 @@ final class CommitLoad {
                 store.counts().throttles() - throttles);
     }
 
-    private static TreeMap<String, Long> cpuByThread() {
+    private static Map<String, Long> cpuByThread() {
         var nanos = new TreeMap<String, Long>();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             if (thread.getName().startsWith("store-")) {
