@@ -24,6 +24,7 @@ A node now logs how long each phase of its start took, and `scripts/timeline` pr
 | No referee is asked if all have refused a dial and have new runs | dials by a client of two nodes, in a unit test | 2 | 1 |
 | Training freezes the surviving node for 3 s, for a backlog and a crowd | small: methods compiled without a profile in the first 10 s | 76 | 83: no gain shown |
 | A backlog does not pause for checkpoints, as a flood does for up to 5 s | not measured alone | | |
+| A tablet's first batch of 1 MiB or more goes ahead of waiting passes, with which it shares the workers | not measured alone; found by reading, in search of the last tables' 5.5 s | | |
 
 With the first, second, fourth and fifth, and other work on appends and passes, a full run had a gap of **16.6 s beyond the outage,** against 23.4 s before. The nodes listened after 4.4 to 5.1 s: the JVM took 0.45 s,
 the buckets 1.3, wiring 0.3, joining 0.5 and the replay 2. Half of the streams had an answer 11 s after the outage, and the last table 5.5 s later.

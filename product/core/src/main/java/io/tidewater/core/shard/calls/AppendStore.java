@@ -45,7 +45,7 @@ public final class AppendStore {
         this.context = context;
         this.posts = posts;
         this.stager = stager;
-        this.largeBatches = new LargeBatches(context, leases.rows(), leases.workers());
+        this.largeBatches = new LargeBatches(context, leases.rows(), leases.workers(), leases.catchingUp());
         this.mergeTrigger = mergeTrigger;
     }
 

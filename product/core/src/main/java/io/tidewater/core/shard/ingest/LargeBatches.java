@@ -12,6 +12,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.pack.PackWriter;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.Due;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -37,11 +39,13 @@ public final class LargeBatches {
     private final RowMemory memory;
     private final Workers pool;
     private final UploadWatch uploads;
+    private final FirstBatches firstBatches;
     private final long leastBytes;
 
     private final Map<Place, UnderWay> underWay = new HashMap<>();
 
-    public LargeBatches(ShardContext context, RowMemory memory, Workers pool) {
+    public LargeBatches(ShardContext context, RowMemory memory, Workers pool, BooleanSupplier catchingUp) {
+        this.firstBatches = new FirstBatches(catchingUp);
         this.context = context;
         this.memory = memory;
         this.pool = pool;
@@ -93,17 +97,17 @@ public final class LargeBatches {
             LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Outcome>> log) {
         var rows = new LoggedRows(0, append.schemaId(), ByteBuffer.wrap(append.batch()));
         var source = new PackBuilder.Source(tablet.ref(), tablet.definition(), 0, List.of(rows));
-        CompletableFuture<Outcome> outcome = PackWriter.write(
-                context, List.of(source), pool, context.dueNow(tablet.ref().table()), pack -> {
-                    context.counters().increment(Counters.Count.LARGE_BATCHES);
-                    return log.apply(new LogRecord.Uploaded(
-                            append.withoutBatch(),
-                            rows.sizeBytes(),
-                            pack.key(),
-                            pack.upload(),
-                            pack.sizeBytes(),
-                            context.env().level().current() >= 5 ? true : null));
-                });
+        Due due = firstBatches.dueOf(tablet.ref(), context.dueNow(tablet.ref().table()));
+        CompletableFuture<Outcome> outcome = PackWriter.write(context, List.of(source), pool, due, pack -> {
+            context.counters().increment(Counters.Count.LARGE_BATCHES);
+            return log.apply(new LogRecord.Uploaded(
+                    append.withoutBatch(),
+                    rows.sizeBytes(),
+                    pack.key(),
+                    pack.upload(),
+                    pack.sizeBytes(),
+                    context.env().level().current() >= 5 ? true : null));
+        });
         return uploads.watch(tablet.ref().table(), outcome);
     }
 }
