@@ -1,7 +1,7 @@
 """Rows that Arrow, pandas, Polars and DuckDB can open."""
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from datetime import UTC, datetime
 from importlib.util import find_spec
 from typing import TYPE_CHECKING, Any, Self
@@ -22,6 +22,8 @@ if TYPE_CHECKING:
     import duckdb
     import pandas
     import polars
+
+_MOST_STORED_FOR_A_CALL = 1 << 20
 
 
 def _has_uuids_in_a_list(arrow: pa.DataType, in_list: bool = False) -> bool:
@@ -46,6 +48,7 @@ class Scan:
     _position: str | None = field(default=None, repr=False, compare=False)
     _exported: list[pa.Field] = field(default_factory=list, repr=False, compare=False)
     _last_read: LastRead = field(default_factory=LastRead, repr=False, compare=False)
+    _may_call: bool = field(default=True, repr=False, compare=False)
 
     @classmethod
     def of(
@@ -86,7 +89,7 @@ class Scan:
     def to_reader(self) -> pa.RecordBatchReader:
         """Batches as they arrive, in bounded memory."""
         with self._last_read.begun():
-            return read_rows(self._note_read(), self.table, self.request, self._last_read)
+            return read_rows(self._note_read(), self.table, self.request, self._last_read, self._may_call)
 
     def to_arrow(self) -> pa.Table:
         return self.to_reader().read_all()
@@ -222,9 +225,12 @@ class Receipt:
 
         If a commit has replaced rows since then, reading raises `rows_replaced` unless `include_replacements` is given.
         """
-        return Scan.of(
+        scan = Scan.of(
             self._session, self.pinned_name, columns, where, limit, True, since, include_replacements, self.position
         )
+        # If its own checkpoint wrote more than a call may carry, trying one would only cost a round trip.
+        is_large = self.work is not None and self.work.bytes > _MOST_STORED_FOR_A_CALL and where is None
+        return replace(scan, _may_call=not is_large)
 
     def to_arrow(self) -> pa.Table:
         return self.scan().to_arrow()

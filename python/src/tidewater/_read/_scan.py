@@ -135,6 +135,7 @@ class Reading:
         request: Message,
         keeps: Callable[[Frames, Part], bool] = lambda frames, part: False,
         resumed: tuple[str | None, int, FileSource] | None = None,
+        may_call: bool = True,
     ) -> None:
         self._session = session
         self._table = table
@@ -143,7 +144,7 @@ class Reading:
         self._breaks = self._fruitless_breaks = self._failures = 0
         self._token, self._base_rows, self._files = resumed or (None, 0, session.store.source)
         self._may_start_afresh = True
-        self._may_call = bool(request["base_only"]) and resumed is None and self._files != "off"
+        self._may_call = may_call and bool(request["base_only"]) and resumed is None and self._files != "off"
         self.schema = self._open()
         self._first_columns = self._columns
         self._table_id = self._download.table_id
@@ -301,9 +302,11 @@ def _await_queued(session: Session, table: str, request: Message) -> None:
         session.run_after_queued([table], lambda: asyncio.sleep(0))
 
 
-def read_rows(session: Session, table: str, request: Message, last_read: LastRead) -> pa.RecordBatchReader:
+def read_rows(
+    session: Session, table: str, request: Message, last_read: LastRead, may_call: bool
+) -> pa.RecordBatchReader:
     _await_queued(session, table, request)
-    reading = Reading(session, table, request)
+    reading = Reading(session, table, request, may_call=may_call)
 
     @unbroken
     def up_to_the_limit(left: int) -> Generator[pa.RecordBatch]:
