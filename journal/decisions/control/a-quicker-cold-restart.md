@@ -30,6 +30,9 @@ With the first, second, fourth and fifth, and other work on appends and passes, 
 the buckets 1.3, wiring 0.3, joining 0.5 and the replay 2. Half of the streams had an answer 11 s after the outage, and the last table 5.5 s later.
 The small run, with every change and cheaper appends and passes, had 7.7 s, and 12.0 s on a slower minute with a third less memory for rows.
 
+A later full run, whose host withheld four cores, had 24.8 s. It also showed the nodes still at 3.7 cores for 12 s after the backlog was stored, with appends waiting 1 s. The chores that had been held back
+and the background warm-up had all begun at once. That warm-up now waits 10 s more, and rests between its bursts. This has not been timed at full size.
+
 **Peers first was the surprise.** In the simulator a tenth of the streams stood still for 30 s, and recovered one by one. A relay's connection to the owner had waited behind the clients'
 handshakes, the relay had given the owner up, and each job then needed a dial of its own, for which it has a budget. A node now offers the application protocol `tidewater-peer`.
 The port sees that in the first message, which is not encrypted. Anyone can claim it, so it grants nothing but a place in a queue of 512.

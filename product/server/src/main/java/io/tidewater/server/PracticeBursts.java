@@ -9,6 +9,7 @@ import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Transaction;
 import io.tidewater.client.scan.Scan;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -50,7 +52,7 @@ final class PracticeBursts {
     }
 
     /** Blocks for some seconds, or until told to stop. Gives the rows that the last reading jobs found. */
-    long play(int bursts, BooleanSupplier stop) {
+    long play(int bursts, Duration rest, BooleanSupplier stop) {
         cluster.addNode();
         try (var jobs = Executors.newVirtualThreadPerTaskExecutor()) {
             createTables(jobs);
@@ -66,6 +68,7 @@ final class PracticeBursts {
                         .mapToLong(Long::longValue)
                         .sum();
                 read = reads ? rows : read;
+                LockSupport.parkNanos(rest.toNanos());
             }
             return read;
         } finally {

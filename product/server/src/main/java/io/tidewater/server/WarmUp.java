@@ -47,6 +47,12 @@ final class WarmUp implements AutoCloseable {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
     private static final Duration BETWEEN_LOOKS_WHILE_SERVING = Duration.ofSeconds(2);
 
+    /** A node that has had to start cold under load first gets this many looks' time for the chores that it held back. */
+    private static final int CALM_LOOKS = 5;
+
+    /** Its writers are there already, so it rests after each practice burst for about twice as long as one takes. */
+    private static final Duration REST_AFTER_A_RESTART = Duration.ofSeconds(1);
+
     private final Path directory;
     private final boolean tls;
     private final AtomicBoolean cancelled = new AtomicBoolean();
@@ -71,7 +77,7 @@ final class WarmUp implements AutoCloseable {
         var needed = new AtomicBoolean();
         Thread.ofPlatform().name("touch-heap").daemon().start(HeapPages::touch);
         Thread practice = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-            if (practise(needed::get)) {
+            if (practise(needed::get, Duration.ZERO)) {
                 awaitCompilers(needed::get);
                 done = !needed.get();
             }
@@ -108,14 +114,16 @@ final class WarmUp implements AutoCloseable {
                     early.join();
                 }
                 if (!done) {
-                    do {
+                    boolean restarted = hasManyTablets(node);
+                    for (int calm = 0; !cancelled.get() && calm < (restarted ? CALM_LOOKS : 1); ) {
                         Thread.sleep(BETWEEN_LOOKS_WHILE_SERVING);
-                    } while (!cancelled.get() && (node.isCatchingUp() || !hasManyTablets(node)));
+                        calm = node.isCatchingUp() || !hasManyTablets(node) ? 0 : calm + 1;
+                    }
                     if (cancelled.get()) {
                         return;
                     }
                     LOG.info("Warming up, on a scratch cluster in memory");
-                    if (!practise(cancelled::get)) {
+                    if (!practise(cancelled::get, restarted ? REST_AFTER_A_RESTART : Duration.ZERO)) {
                         return;
                     }
                     HeapPages.touch();
@@ -140,10 +148,11 @@ final class WarmUp implements AutoCloseable {
         return shards.stream().mapToLong(NodeStatus.ShardStatus::tablets).sum() >= LEAST_TABLETS;
     }
 
-    private boolean practise(BooleanSupplier stop) {
-        long latest = System.nanoTime() + LONGEST_PRACTICE.toNanos();
+    private boolean practise(BooleanSupplier stop, Duration rest) {
+        long latest = System.nanoTime()
+                + LONGEST_PRACTICE.plus(rest.multipliedBy(BURSTS)).toNanos();
         try (var cluster = new ScratchCluster(directory, tls)) {
-            new PracticeBursts(cluster).play(BURSTS, () -> stop.getAsBoolean() || System.nanoTime() - latest > 0);
+            new PracticeBursts(cluster).play(BURSTS, rest, () -> stop.getAsBoolean() || System.nanoTime() - latest > 0);
             return true;
         } catch (RuntimeException e) {
             LOG.warn("The warm-up did not finish, so the first burst may be slow: {}", e.toString());

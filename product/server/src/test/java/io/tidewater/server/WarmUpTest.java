@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.format.SavedStatus;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class WarmUpTest {
     void practisesThroughTwoNodesWithTlsAndLeavesNoPacks() {
         long rows;
         try (var cluster = new ScratchCluster(dir, true)) {
-            rows = new PracticeBursts(cluster).play(2, () -> false);
+            rows = new PracticeBursts(cluster).play(2, Duration.ZERO, () -> false);
         }
 
         assertThat(rows).isEqualTo(100 * 2 * 4 * 20);
