@@ -15,6 +15,7 @@ public record Leases(
         DecodeTurns decoding,
         Workers workers,
         PackReads packs,
+        PassLender lender,
         BooleanSupplier catchingUp) {
 
     /** Gives back what the shard has reported. Later reports are ignored. */

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -40,9 +41,9 @@ final class PassFiles {
     /** Until the commit, a file's details are copied into a manifest and a log record, through buffers that double. */
     private static final int DETAIL_COPIES = 6;
 
-    private final ShardContext context;
+    private final PassSite context;
     private final PackReads reader;
-    private final Tablet tablet;
+    private final Supplier<TableDefinition> definition;
     private final Queue<PassChunk> pieces;
     private final int pieceCount;
 
@@ -67,9 +68,13 @@ final class PassFiles {
     }
 
     PassFiles(ShardContext context, PackReads reader, Tablet tablet, List<PassChunk> pieces) {
+        this(PassSite.of(context), reader, tablet::definition, pieces);
+    }
+
+    PassFiles(PassSite context, PackReads reader, Supplier<TableDefinition> definition, List<PassChunk> pieces) {
         this.context = context;
         this.reader = reader;
-        this.tablet = tablet;
+        this.definition = definition;
         this.pieces = new ArrayDeque<>(pieces);
         this.pieceCount = pieces.size();
     }
@@ -108,7 +113,7 @@ final class PassFiles {
         if (piece == null) {
             return Futures.done();
         }
-        TableDefinition table = tablet.definition();
+        TableDefinition table = definition.get();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
         DecodingMemory.Lease memory = worker.leaseDecodingMemory();
         CompletableFuture<Step> first = reader.fetchFor(
@@ -189,7 +194,7 @@ final class PassFiles {
 
     private void watch(CompletableFuture<Void> upload, Workers.Worker worker, DecodingMemory.Lease memory) {
         if (!upload.isDone() && memory.isHeld()) {
-            context.chores().after(Workers.PATIENCE, () -> {
+            context.env().loop().schedule(Workers.PATIENCE, () -> {
                 if (!upload.isDone()) {
                     worker.isHeldUpWith(memory);
                     watch(upload, worker, memory);
