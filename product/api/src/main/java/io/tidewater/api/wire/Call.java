@@ -28,7 +28,6 @@ import io.tidewater.api.table.TableRules;
 import io.tidewater.api.transaction.CommittedState;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.api.transaction.TransactionState;
-import io.tidewater.api.table.TableDefinition;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -881,10 +880,6 @@ public sealed interface Call<R extends Reply> {
     /** Asks a node to read a shard's log, since it is about to be handed the shard. It answers once it has. */
     @JsonTypeName("prepare_shard")
     record PrepareShard(String shard) implements Call<Reply.Done>, BetweenNodes {}
-
-    /** Asks a shard's standby to make these rows into files whose keys have this prefix. It answers once they are stored. */
-    @JsonTypeName("run_pass")
-    record RunPass(TableDefinition table, List<io.tidewater.api.table.Generation> generations, String keyPrefix) implements Call<Reply.Passed>, BetweenNodes {}
 
     /** Tells a node that a claim on this shard names it. */
     @JsonTypeName("adopt_shard")

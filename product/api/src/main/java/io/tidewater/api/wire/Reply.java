@@ -388,9 +388,6 @@ public sealed interface Reply {
     @JsonTypeName("recognition")
     record Recognition(boolean known) implements Reply {}
 
-    @JsonTypeName("passed")
-    record Passed(List<io.tidewater.api.table.DataFile> files) implements Reply {}
-
     @JsonTypeName("pong")
     record Pong(NodeStatus status) implements Reply {}
 }

@@ -15,7 +15,6 @@ public record Leases(
         DecodeTurns decoding,
         Workers workers,
         PackReads packs,
-        PassLender lender,
         BooleanSupplier catchingUp) {
 
     /** Gives back what the shard has reported. Later reports are ignored. */

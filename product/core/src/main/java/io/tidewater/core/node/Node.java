@@ -402,9 +402,6 @@ public final class Node {
                 membership.detector().pingedBy(ping.sender());
                 reply.complete(new Reply.Pong(status()));
             }
-            case Call.RunPass pass ->
-                controller().borrow(pass).whenComplete((files, failure) ->
-                        reply.complete(failure == null ? new Reply.Passed(files) : Reply.Failure.of(failure)));
             case Call.PrepareShard coming -> report(controller().prepare(coming.shard()), reply);
             case Call.AdoptShard adopt -> {
                 controller().adopt(adopt.shard());

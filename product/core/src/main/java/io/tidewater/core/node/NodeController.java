@@ -32,11 +32,6 @@ import io.tidewater.core.shard.Shard;
 import io.tidewater.protocol.routing.Transport;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
-import io.tidewater.api.table.DataFile;
-import io.tidewater.store.Due;
-import io.tidewater.core.shard.merge.BorrowedPass;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,7 +56,6 @@ final class NodeController implements Claims.Listener {
     private final StoreAccess storeAccess;
     private final StoreWaits storeWaits;
     private final PeerWaits relayed;
-    private final Transport peers;
     private final Cooldown cooldown;
     private final Placer placer;
     private final RoutingTable routingTable;
@@ -93,7 +87,6 @@ final class NodeController implements Claims.Listener {
             Transport peers,
             PeerWaits relayed) {
         this.relayed = relayed;
-        this.peers = peers;
         this.mine = mine;
         this.node = node;
         this.pools = pools;
@@ -121,7 +114,6 @@ final class NodeController implements Claims.Listener {
 
     void start(int restarts) {
         cooldown.restarted(restarts);
-        pools.lendPassesBy(this::helperOf);
         mover.start();
         tick();
     }
@@ -244,24 +236,6 @@ final class NodeController implements Claims.Listener {
 
     CompletableFuture<?> prepare(String shard) {
         return claims.prepare(ShardId.parse(shard, map.roots()));
-    }
-
-    private Optional<Function<Call.RunPass, CompletableFuture<List<DataFile>>>> helperOf(String shard) {
-        return Optional.ofNullable(view.placeOf(shard))
-                .filter(_ -> starvation.isStarved())
-                .map(ClusterMap.Assignment::standby)
-                .filter(standby -> membership.peers().reaches(standby))
-                .map(standby -> call -> loop.cancelAfter(timing.isolation(), peers.send(standby, List.of(call)))
-                        .thenApply(replies -> switch (replies.getFirst()) {
-                            case Reply.Passed passed -> passed.files();
-                            case Reply other -> throw new TidewaterException(ErrorCode.UNAVAILABLE, standby + " did not run the pass: " + other);
-                        }));
-    }
-
-    CompletableFuture<List<DataFile>> borrow(Call.RunPass call) {
-        var pass = new BorrowedPass(node.env(), node.settings(), pools.packs(), call);
-        pools.workers().enqueue(pass, new Due(loop.nanoTime(), call.table().name().namespace()));
-        return pass.stored();
     }
 
     void adopt(String shard) {

@@ -2,9 +2,6 @@ package io.tidewater.core.pool;
 
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.lease.Leases;
-import io.tidewater.core.lease.PackReads;
-import io.tidewater.core.lease.PassLender;
-import java.util.Optional;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.memory.NodeMemory;
@@ -27,7 +24,6 @@ public final class Pools {
     private final WorkerPool workers;
     private final ReadAhead packs;
     private final CatchUp catchUp;
-    private PassLender lender = _ -> Optional.empty();
 
     public Pools(Settings settings, NodeMemory memory, Environment env) {
         this.memory = memory;
@@ -48,15 +44,7 @@ public final class Pools {
 
     public Leases leaseTo(ShardId shard) {
         return new Leases(
-                backlog.leaseTo(shard), state.lease(), schemas.lease(), decoding, workers, packs, lender, catchUp::isOn);
-    }
-
-    public void lendPassesBy(PassLender way) {
-        lender = way;
-    }
-
-    public PackReads packs() {
-        return packs;
+                backlog.leaseTo(shard), state.lease(), schemas.lease(), decoding, workers, packs, catchUp::isOn);
     }
 
     public MemoryPool memoryFor(MemoryUse use) {

@@ -140,7 +140,7 @@ public final class Shard {
         var demands = new Demands(context);
         var publisher = new Publisher(context, demands, leases.catchingUp());
         schemaRewrites = publisher.schemaRewrites();
-        merger = new Merger(context, leases.workers(), leases.packs(), leases.lender(), demands, publisher.merges());
+        merger = new Merger(context, leases.workers(), leases.packs(), demands, publisher.merges());
         var maintainer = new Maintainer(context, leases.workers(), publisher);
         var ownCheckpoints = new OwnCheckpoints(context, demands);
         new Expirer(context, maintainer, ownCheckpoints).start();

@@ -115,7 +115,7 @@ final class Outliers {
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
         Stream<NodeStatus> found = able.stream()
                 .filter(node -> !mostAreSlow && !map.drains(node))
-                .filter(node -> hasFaultyLink(node) || overdue.contains(node.address()));
+                .filter(node -> isStarved(node) || hasFaultyLink(node) || overdue.contains(node.address()));
         Stream<ClusterMap.Member> judged = Stream.concat(
                         able.stream().filter(node -> map.drains(node) && !hasRecovered(node, needed)), found)
                 .limit(mostToSpare())
@@ -131,6 +131,10 @@ final class Outliers {
 
     private int mostToSpare() {
         return Math.min(able.size() / 2, Math.ceilDiv(able.size(), 3));
+    }
+
+    private boolean isStarved(NodeStatus node) {
+        return withheldFrom(node).lowPercent() > Math.max(Starvation.STARVED_PERCENT, 2 * usualWithheld);
     }
 
     /** Too much load can fill a link too, so a node that has much of it, and more than the others, is left to the levelling. */

@@ -3,7 +3,6 @@ package io.tidewater.core.shard.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.lease.PackReads;
-import io.tidewater.core.lease.PassLender;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.GenerationReader;
@@ -59,17 +58,15 @@ public final class Merger {
     private final ShardContext context;
     private final Workers pool;
     private final PackReads reader;
-    private final PassLender lender;
     private final Demands demands;
     private final MergePublisher publisher;
     private final Offerer offerer;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
 
-    public Merger(ShardContext context, Workers pool, PackReads reader, PassLender lender, Demands demands, MergePublisher publisher) {
+    public Merger(ShardContext context, Workers pool, PackReads reader, Demands demands, MergePublisher publisher) {
         this.context = context;
         this.pool = pool;
         this.reader = reader;
-        this.lender = lender;
         this.demands = demands;
         this.publisher = publisher;
         this.offerer = new Offerer(context, demands);
@@ -306,15 +303,10 @@ public final class Merger {
             stage = new Encoding(worker);
             prefetchBase();
             var pass = new Pass(context, reader, publisher, demands, tablet, through());
-            Runnable encoded = () -> {
-                stage = new Committing(worker, pass);
-                worker.encoded();
-            };
-            // An attempt that failed at the standby is repeated here, under a new upload number (rule R12).
-            return lender.helperOf(context.state().shard().name())
-                    .filter(_ -> isTriggered() && failures == 0 && pass.isSmall())
-                    .map(helper -> pass.lend(helper, worker, encoded))
-                    .orElseGet(() -> pass.run(worker, encoded))
+            return pass.run(worker, () -> {
+                        stage = new Committing(worker, pass);
+                        worker.encoded();
+                    })
                     .whenComplete((_, failure) -> ended(failure));
         }
 

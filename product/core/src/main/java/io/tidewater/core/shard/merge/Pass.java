@@ -6,8 +6,6 @@ import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
-import io.tidewater.api.wire.Call;
-import java.util.function.Function;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.lease.Workers;
@@ -70,22 +68,6 @@ final class Pass {
                             encoded.run();
                             return commit(files, uploadId.number(), worker);
                         }));
-    }
-
-    /** Whether the rows that only the log holds are few enough to send in one call. */
-    boolean isSmall() {
-        return generations.stream().flatMap(rows -> rows.logged().stream()).mapToLong(Generation.LoggedRows::sizeBytes).sum() <= 1 << 20;
-    }
-
-    /** Has another node make and store the files, and commits them here. */
-    CompletableFuture<Void> lend(
-            Function<Call.RunPass, CompletableFuture<List<DataFile>>> helper, Workers.Worker worker, Runnable encoded) {
-        encoded.run();
-        return context.uploads()
-                .withUploadId(
-                        tablet.definition(),
-                        uploadId -> context.resume(helper.apply(new Call.RunPass(tablet.definition(), generations, uploadId.keyPrefix())))
-                                .thenCompose(files -> commit(files, uploadId.number(), worker)));
     }
 
     boolean isUploaded() {

@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -41,9 +40,9 @@ final class PassFiles {
     /** Until the commit, a file's details are copied into a manifest and a log record, through buffers that double. */
     private static final int DETAIL_COPIES = 6;
 
-    private final PassSite context;
+    private final ShardContext context;
     private final PackReads reader;
-    private final Supplier<TableDefinition> definition;
+    private final Tablet tablet;
     private final Queue<PassChunk> pieces;
     private final int pieceCount;
 
@@ -68,13 +67,9 @@ final class PassFiles {
     }
 
     PassFiles(ShardContext context, PackReads reader, Tablet tablet, List<PassChunk> pieces) {
-        this(PassSite.of(context), reader, tablet::definition, pieces);
-    }
-
-    PassFiles(PassSite context, PackReads reader, Supplier<TableDefinition> definition, List<PassChunk> pieces) {
         this.context = context;
         this.reader = reader;
-        this.definition = definition;
+        this.tablet = tablet;
         this.pieces = new ArrayDeque<>(pieces);
         this.pieceCount = pieces.size();
     }
@@ -113,7 +108,7 @@ final class PassFiles {
         if (piece == null) {
             return Futures.done();
         }
-        TableDefinition table = definition.get();
+        TableDefinition table = tablet.definition();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
         DecodingMemory.Lease memory = worker.leaseDecodingMemory();
         CompletableFuture<Step> first = reader.fetchFor(
@@ -194,7 +189,7 @@ final class PassFiles {
 
     private void watch(CompletableFuture<Void> upload, Workers.Worker worker, DecodingMemory.Lease memory) {
         if (!upload.isDone() && memory.isHeld()) {
-            context.env().loop().schedule(Workers.PATIENCE, () -> {
+            context.chores().after(Workers.PATIENCE, () -> {
                 if (!upload.isDone()) {
                     worker.isHeldUpWith(memory);
                     watch(upload, worker, memory);
