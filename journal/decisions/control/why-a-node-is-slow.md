@@ -63,6 +63,11 @@ That had been [tried before](../../bugs/control/k184-a-slow-node-in-a-busy-clust
 
 With both, the node that is truly slow is drained on all three seeds.
 
+## Thirty nodes
+
+In the simulator, one of thirty nodes began to starve two seconds before a burst. The burst's p99 was 0.92 s and the appends' 0.22 s, with 16 takeovers in all.
+The busy cluster's slow link was relieved on one seed of two. On the other that node was never found late. I think that it had only one shard left, and one slow log is not held against a node.
+
 ## No moves in a burst
 
 A node used to hold a move back only while its own checkpoints were queued. An heir's queue is empty for a moment after a takeover, and [on thirty machines](thirty-nodes-beside-a-control.md#what-makes-the-tail) heirs passed shards on in that moment.

@@ -33,4 +33,13 @@ The reference load is hardly touched: with even turns it holds 470 MB at most. A
 | before | 33% | 48% |
 | after | 19% | 24% |
 
-It has not yet been timed at full size.
+At full size, `twice --deployed` was run once before and once after. **Other changes came between the two,** to the log, the passes and the store's client, so this does not show the turns alone.
+
+| | cores between bursts | against `dense` | checkpoint p99, s | append p99, s | the nodes' CPU |
+| --- | --- | --- | --- | --- | --- |
+| before, on a quiet machine | 6.6 | 2.4 times | 3.78 | 1.25 | each swings between 1.3 and 3.5 cores |
+| after, with one core withheld | 5.4 | 2.2 times | 2.78 | 0.63 | even |
+
+The aims of 3.6 cores, 2 s and 0.5 s are missed. The sockets' threads now take 1.74 cores and the workers 0.97, where `dense` has 0.89 and 0.19. The collector takes 0.21.
+So the workers grow far faster than the load. Part of that is these extra rounds, and part is probably merges, since at twice the rate more tables reach `merge-size` within the run. I did not part the two.
+The cache's threads take 0.36, against 0.04. My guess is the first touch of a virtual machine's memory by the page cache.

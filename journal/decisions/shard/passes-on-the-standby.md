@@ -26,4 +26,19 @@ The simulator's form of the workload, on three seeds. These are the burst's p99s
 
 The simulator flatters lending. It prices a pass at 7 ms and a commit at nothing but its requests, where a real pass is now about a third of a checkpoint's 6 ms.
 
-It has not yet been timed at full size.
+On real nodes, each row is a single run of `slow-node --deployed`. Times are in seconds.
+
+| design | size | checkpoint p50 | p99 | longest gap in writes |
+| --- | --- | --- | --- | --- |
+| release 0.4's, which drains after 4 s of waits | full, on a quiet machine | 1.38 | 4.83 | 4.53 |
+| lending | full, on a host that withheld 2 to 4 of 32 cores | 1.34 | 4.14 | 3.68 |
+| draining | 8%, on four crowded cores | 0.63 | 0.93 | 0.59 |
+
+The small run says nothing of a full burst, but its timeline does not depend on the size. The placer's verdict came 1.0 s after the crawl began, and the last shard was served again at 1.6 s, before the burst.
+At full size the burst then runs on two nodes, as in `dense-kill`, which had a p99 of 2.3 s in the same hour.
+
+## The choice
+
+Draining. Lending moves only the passes. The handshakes, the commits, the log and every append stay on the slow node, whose appends waited over 1 s for ten seconds on end.
+It also needs a new call between nodes, and a helper that pauses could upload a file long after the owner has given its number up. Lending would help where draining cannot: a node that turns slow in the middle of a burst, or a burst that falls on one node's tables.
+Neither was measured.
