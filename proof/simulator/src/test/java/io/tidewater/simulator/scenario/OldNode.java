@@ -48,7 +48,7 @@ final class OldNode {
             if (Keys.isHeartbeat(key)) {
                 store.delete(List.of(key));
             } else if (key.contains("/log/")) {
-                store.put(key, Envelope.LOG.write(Envelope.LOG.read(key, objects.get(key), LogObject.class), format));
+                store.put(key, LogObject.decode(key, objects.get(key)).encode(format));
             } else if (key.endsWith(Keys.CLUSTER)) {
                 ClusterFile cluster = ClusterFile.read(objects.get(key));
                 var old = new ClusterFile(cluster.roots(), format == 1 ? 0 : format, cluster.childrenApart());
