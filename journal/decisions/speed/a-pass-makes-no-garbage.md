@@ -28,6 +28,7 @@ The last row's time was worse in that run. Its code only lost steps, so I take t
 So a pass does not allocate *nothing*. What is left is small objects that die at once, mostly views of buffers and the footer's structures. No array of rows is allocated any more.
 
 Inside a node, one profile of each build: a third of `dense`'s burst on four cores that also ran the load and the store. These are µs for each checkpoint, and include the hot table's compressing passes.
+The second run's handshakes, which had not changed, took 13% less, so that much of the gain is the host's.
 
 | | before | after |
 | --- | --- | --- |
@@ -38,7 +39,7 @@ Inside a node, one profile of each build: a third of `dense`'s burst on four cor
 ## What each change gained
 
 **Files lie in pooled pages.** That is 340 kB less garbage a pass, and one copy less, which was 65 µs of the profile. The checksum in a file's name is summed while its bytes are in the processor's cache, and the PUT uses it again.
-Pages are cut from arrays of 8 MiB, which G1 never moves. The first burst still pays 33 µs a file to zero them.
+Pages are cut from arrays of 8 MiB, which G1 never moves. Zeroing them cost the first burst 33 µs a file, so a node now makes them when it has warmed up. That last step was not timed.
 
 The danger is a hedged upload that reads its pages after they have gone to another file. Three designs were weighed:
 
@@ -48,12 +49,12 @@ The danger is a hedged upload that reads its pages after they have gone to anoth
 | never reuse memory, but cut files from large arrays and let the collector free those | Safe, but one stuck upload of 5 kB pins 8 MiB, and each array counts towards the next marking |
 | **never lend the memory: a `Body` can only be copied from, under a lock that its release takes too** | The socket needs its own copy in native memory anyway, so this costs nothing. A late attempt fails and closes its connection |
 
-That failure does happen. The compiler's log showed the branch being taken in two of three bursts, by the loser of a hedge.
+That failure does happen. The compiler's log showed the branch being taken in two of three bursts, which only the loser of a hedge can do.
 
 Pages off the heap were not built. They would add 200 MB beside a heap that is already counted, and their first touch would fault inside the burst.
 
 **The worker reads the cache itself,** into one buffer for each core. That is 220 to 700 kB less garbage, two hand-offs less, and the 100 µs above.
-It must not wait for a disk that hangs. `RWF_NOWAIT` alone is not enough, since on a miss the kernel starts to read ahead, and that can block. So `mincore` is asked first, for 6 µs or so a pass. I know that from the kernel's design, and had no hanging disk to show it on.
+It must not wait for a disk that hangs. `RWF_NOWAIT` alone is not enough, since on a miss the kernel starts to read ahead, and that can block. So `mincore` is asked first, for 8 µs or so a pass. I know that from the kernel's design, and had no hanging disk to show it on.
 Reading through the mapping would save a copy, but mapped pages count as the node's memory. The cache's sums now cover 4 KiB each and not 16, since a range of `full` is only 20 kB.
 
 **Logged batches go straight to pages.** A batch is already columns of plain values, so small batches without nested columns are copied and never decoded. That is the other 360 kB of garbage in `dense`, 590 kB in its packs, and most of the table's gain in time.
@@ -73,7 +74,11 @@ Background passes keep their places. Without them, a node that has just taken ov
 `WorkerPool.triggered` could not go: placement and the status need to know how many queued passes are checkpoints'.
 
 **The sockets say whether the link is full.** The old rule compared unstored bytes with those just stored. It could not tell a narrow link from busy cores, and it began every burst by distrusting the link.
-Now the link is full while eight uploads still have 32 KiB in their sockets 20 ms after they began. NARROW
+Now the link is full while eight uploads still have 32 KiB in their sockets 20 ms after they began. It costs one timer and one system call for each file.
+
+I narrowed one node's link to 60 MB/s for its burst, on crowded cores, and alternated the builds just before and just after this work. The p99 was 4,825 and 3,908 ms before, and 3,953 and 5,513 after.
+In the last run the host was twice as slow as in the others. A first pair, of builds that also differed in others' changes to the store client, gave 4,033 and 4,882. **So no loss is shown on a narrow link, but none is ruled out either.**
+The bytes that the burst stored were about equal in that first pair, and up to a fifth more in the slow run. Files can be made some way ahead of their uploads, and those get no warning.
 
 ## What was not changed, and why
 

@@ -141,6 +141,11 @@ public final class IcebergLake implements Lake {
         recent = new RecentFiles(maxBytes);
     }
 
+    /** Sets aside now the memory that a burst's files will need. */
+    public void prepareForBursts() {
+        recent.pages().fill();
+    }
+
     @Override
     public BlockCodec blocks() {
         return blocks;

@@ -89,6 +89,7 @@ public final class NodeServer implements AutoCloseable {
 
     private final String address;
     private final Path directory;
+    private final IcebergLake lake;
     private final Node node;
     private final List<Endpoint> endpoints = new ArrayList<>();
 
@@ -118,7 +119,7 @@ public final class NodeServer implements AutoCloseable {
                             System::nanoTime));
             phases.ended("warming up");
             var started = new NodeServer(settings, memory, exposure, storage, opened, newcomer, phases);
-            started.own(warmUp).whileServing(started.node);
+            started.own(warmUp).whileServing(started.node, started.lake::prepareForBursts);
             return started;
         });
         LOG.info(
@@ -217,7 +218,7 @@ public final class NodeServer implements AutoCloseable {
         var _ = writtenPositions.recalled();
         var peers = new PeerLinks(own(new HttpTransport(towardsPeers)), own(new HttpTransport(towardsPeers)));
         var store = new RetryingStore(storage.bucket(), storeThread);
-        var lake = new IcebergLake(
+        lake = new IcebergLake(
                 store,
                 threads.commits(),
                 threads.maintenance(),

@@ -106,7 +106,7 @@ final class WarmUp implements AutoCloseable {
     }
 
     /** A node that is still cold warms up in the background, once its cluster is busy and the node has caught up. */
-    void whileServing(Node node) {
+    void whileServing(Node node, Runnable prepareMemory) {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
                 Thread early = earlyPractice;
@@ -128,6 +128,7 @@ final class WarmUp implements AutoCloseable {
                     }
                     HeapPages.touch();
                 }
+                prepareMemory.run();
                 Seats.deal("worker-");
                 Seats.deal("handshake-");
                 Priority.lowerOptimizingCompilerFurther();

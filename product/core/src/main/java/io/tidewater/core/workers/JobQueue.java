@@ -6,7 +6,6 @@ import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +57,13 @@ final class JobQueue {
 
     /** The earliest of the jobs that are next in their queues. */
     Optional<Due> firstDue() {
-        return Stream.concat(Stream.of(queue), asides.values().stream())
-                .filter(jobs -> !jobs.isEmpty())
-                .map(DueQueue::firstDue)
-                .min(Comparator.comparingLong(Due::nanos));
+        Due first = queue.isEmpty() ? null : queue.firstDue();
+        for (DueQueue<Job> aside : asides.values()) {
+            if (!aside.isEmpty() && (first == null || aside.firstDue().nanos() < first.nanos())) {
+                first = aside.firstDue();
+            }
+        }
+        return Optional.ofNullable(first);
     }
 
     int placeOf(Job job) {

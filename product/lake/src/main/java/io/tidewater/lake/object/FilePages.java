@@ -41,7 +41,7 @@ public final class FilePages {
     private final long mostPages;
     private long madePages;
 
-    /** It takes its memory only as files need it, and then keeps it. */
+    /** Until it is {@linkplain #fill filled} it takes memory only as files need it. It never gives any back. */
     public FilePages(long mostBytes) {
         this.mostPages = mostBytes / PAGE_BYTES;
     }
@@ -55,16 +55,26 @@ public final class FilePages {
         return madePages * PAGE_BYTES;
     }
 
-    private synchronized Page take() {
-        if (free.isEmpty() && madePages < mostPages) {
-            int pages = (int) Math.min(SLAB_PAGES, mostPages - madePages);
-            madePages += pages;
-            var slab = new byte[pages * PAGE_BYTES];
-            for (int page = 0; page < pages; page++) {
-                free.addLast(new Page(slab, page * PAGE_BYTES, true));
-            }
+    /** Takes all its memory now. A burst would have to wait for it to be zeroed, and so many large arrays can start a collection. */
+    public void fill() {
+        while (grow()) {
+            Thread.yield();
         }
-        return free.isEmpty() ? new Page(new byte[PAGE_BYTES], 0, false) : free.removeFirst();
+    }
+
+    /** False if it has all its memory already. */
+    private synchronized boolean grow() {
+        int pages = (int) Math.min(SLAB_PAGES, mostPages - madePages);
+        madePages += pages;
+        var slab = new byte[pages * PAGE_BYTES];
+        for (int page = 0; page < pages; page++) {
+            free.addLast(new Page(slab, page * PAGE_BYTES, true));
+        }
+        return pages > 0;
+    }
+
+    private synchronized Page take() {
+        return free.isEmpty() && !grow() ? new Page(new byte[PAGE_BYTES], 0, false) : free.removeFirst();
     }
 
     /** The pages are taken again in their order, so that a file tends to be one run of memory. */

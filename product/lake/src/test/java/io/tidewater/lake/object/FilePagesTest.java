@@ -42,7 +42,7 @@ class FilePagesTest {
     @Test
     void releasedPagesAreUsedAgain() {
         byte[] file = bytes(1, FILE_BYTES);
-        write(file).release();
+        pages.fill();
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
 
