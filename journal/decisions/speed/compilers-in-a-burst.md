@@ -40,4 +40,11 @@ Those two additions were not timed alone. Trap limits of 0 would end most of the
 
 ## The collector
 
-GCPART
+With [passes that make little garbage](a-pass-makes-no-garbage.md), one node allocated 600 MB during its burst. Of that, 135 MB was its pool of pages, which is now made beforehand, and over 130 MB was the appends' own.
+A young generation holds 1,300 MB, so a burst now meets one young collection on some nodes and none on others. On the quiet machine, one run of `dense` had two such pauses on its three nodes, of 20 and 25 ms.
+
+**The other run met a concurrent marking,** with eleven pauses of 15 to 48 ms and 710 µs of CPU for each checkpoint. Its log did not say what began it.
+My guess is that rows in memory, the standby's included, hold the heap near the threshold of 60%, and that a burst's large arrays tip it over. Making the pool beforehand removes most of those arrays.
+A lone node stayed under half of that threshold, and its one marking was begun by the code cache.
+
+So no option of the collector was changed. A higher threshold is the next thing to try, and needs the tests of small heaps beside it. Compact object headers were not tried.

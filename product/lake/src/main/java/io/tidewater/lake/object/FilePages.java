@@ -57,8 +57,9 @@ public final class FilePages {
 
     /** Takes all its memory now. A burst would have to wait for it to be zeroed, and so many large arrays can start a collection. */
     public void fill() {
-        while (grow()) {
-            Thread.yield();
+        // One array at a time, so that a pass need not wait for them all.
+        for (boolean grew = true; grew; ) {
+            grew = grow();
         }
     }
 
