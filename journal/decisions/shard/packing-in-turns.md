@@ -40,6 +40,16 @@ At full size, `twice --deployed` was run once before and once after. **Other cha
 | before, on a quiet machine | 6.6 | 2.4 times | 3.78 | 1.25 | each swings between 1.3 and 3.5 cores |
 | after, with one core withheld | 5.4 | 2.2 times | 2.78 | 0.63 | even |
 
-The aims of 3.6 cores, 2 s and 0.5 s are missed. The sockets' threads now take 1.74 cores and the workers 0.97, where `dense` has 0.89 and 0.19. The collector takes 0.21.
-So the workers grow far faster than the load. Part of that is these extra rounds, and part is probably merges, since at twice the rate more tables reach `merge-size` within the run. I did not part the two.
+The aims of 3.6 cores, 2 s and 0.5 s are missed. The sockets' threads now take 1.74 cores, the workers 0.97 and the collector 0.21.
 The cache's threads take 0.36, against 0.04. My guess is the first touch of a virtual machine's memory by the page cache.
+
+## What the extra rounds cost
+
+I feared that the workers' core was the price of packing twice as often. So I profiled one node with a tenth of `twice` for 30 s, once for each interval. The figures are milliseconds of CPU a second, on a crowded machine.
+
+| `pack-interval` | building packs | snapshots | the whole node, in cores |
+| --- | --- | --- | --- |
+| 30 s | 99 | 4 | 0.54 |
+| 15 s | 111 | 7 | 0.55 |
+
+A pack's cost is nearly all in its bytes, and twice the rounds add an eighth. At twice the reference load, then, encoding rows into packs takes about one core, and the turns add about 0.15.
