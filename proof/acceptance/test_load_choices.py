@@ -484,7 +484,10 @@ def test_but_backslashes_that_are_text_are_loaded(cluster: Cluster) -> None:
         return [text for _, text in load(cluster, name, *flags, columns="id long, t string")]
 
     assert loaded(SPARKS, [r"a\\b", r'"a\b,c"', r'"[""a\\b""]"']) == [r"a\\b", r"a\b,c", r'["a\\b"]']
-    assert loaded(SPARKS, [r'"a\\b,c"'], "--quoting", "csv") == loaded("x.csv", [r'"a\\b,c"']) == [r"a\\b,c"]
+    assert loaded(SPARKS, [r'"a\\b,c"'], "--quoting", "csv") == [r"a\\b,c"]
+    assert loaded("x.csv", [r'"a\\b,c"', r"C:\temp"]) == [r"a\\b,c", r"C:\temp"]
+    place("y.csv").write_text('id,t\n0,"a\\\\b,c"\n')
+    assert "--quoting escaped" in refusal(cluster, "y.csv", columns="id long, t string")
 
 
 def test_a_name_may_hold_a_comma_after_a_leading_tab(cluster: Cluster) -> None:
