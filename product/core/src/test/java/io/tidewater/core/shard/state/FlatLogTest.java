@@ -149,6 +149,7 @@ class FlatLogTest {
                 .logged()
                 .getFirst()
                 .batch();
+        assertThat(kept.arrayOffset()).isZero();
         assertThat(kept.array()).hasSize(kept.remaining());
     }
 
