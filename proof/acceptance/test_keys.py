@@ -12,6 +12,7 @@ import pyarrow as pa
 import pytest
 import tidewater
 from pyiceberg.catalog.rest import RestCatalog
+from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
 
 from frail import FrailCluster
@@ -88,8 +89,8 @@ def test_stock_readers_find_one_row_for_each_key_and_cannot_follow_in_silence(
     catalog = RestCatalog("tidewater", **properties_of(frail), **{"s3.endpoint": frail.env["AWS_ENDPOINT_URL"]})
     storage = {name.lower(): value for name, value in frail.env.items() if name.startswith("AWS_")}
     with connect(frail) as client:
-        # Only a large file is given partitions, so later rows move their keys out of those.
-        tables[0].change(client, 1000, text_bytes=25_000, keys=30_000)
+        # Only a file of 16 MiB is given partitions, and smaller ones can add up to twice that.
+        tables[0].change(client, 1800, text_bytes=25_000, keys=30_000)
         for step in range(8):
             for table in tables:
                 table.change(client, 300)
@@ -129,6 +130,15 @@ def test_stock_readers_find_one_row_for_each_key_and_cannot_follow_in_silence(
             assert spark.sql(f"select * from tw.{table.name} version as of {earlier}").count() > 0
             with pytest.raises(Exception, match="not a parent ancestor"):
                 spark.read.option("start-snapshot-id", earlier).table(f"tw.{table.name}").count()
+
+        # A stream passes over a snapshot that only replaces files, and would end without a row.
+        name = tables[1].name
+        client.sort_by(name, ["day"])
+        wait_until(lambda: "deleted-data-files" in str(catalog.load_table(name).snapshots()[-1].summary), "a round")
+        spark.catalog.refreshTable(f"tw.{name}")
+        follower = spark.readStream.table(f"tw.{name}").writeStream.format("noop").trigger(availableNow=True)
+        with pytest.raises(StreamingQueryException, match="overwrite"):
+            follower.option("checkpointLocation", str(frail.directory / "stream")).start().awaitTermination()
     frail.run("verify")
 
 

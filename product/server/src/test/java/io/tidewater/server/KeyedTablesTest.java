@@ -122,7 +122,13 @@ class KeyedTablesTest {
                 .satisfies(row -> assertThat(row).containsEntry("n", 3L));
     }
 
-    @Test
+    @Test void aTableLikeItHasItsKey() {
+String model = create("keyed.model", HIGHEST);
+
+assertThat(tidewater.createTableLike("keyed.twin", model).primaryKey()).isNotNull().isEqualTo(tidewater.describeTable(model).primaryKey());
+}
+
+@Test
     void aFreshScanGivesTheRowThatStandsInEachMode() {
         Map.of(LAST, 2L, HIGHEST, 9L, FIRST, 5L).forEach((key, stands) -> {
             String table = create("keyed.mode" + stands, key);

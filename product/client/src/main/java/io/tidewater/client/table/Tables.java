@@ -53,7 +53,7 @@ public final class Tables {
                 new Call.CreateTable(table, Ids.draw(scheduler), schema, 1, partitionBy, null, null, null, key));
     }
 
-    /** Creates an empty table with another's columns and rules, and with its tablets and partitioning unless others are given. */
+    /** Creates an empty table with another's columns, key and rules, and with its tablets and partitioning unless others are given. */
     public CompletableFuture<Reply.Table> createLike(
             TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
         return caller.call(new Call.CreateTable(
@@ -61,8 +61,7 @@ public final class Tables {
                 Ids.draw(scheduler),
                 model.schema(),
                 Objects.requireNonNullElse(tablets, model.tablets()),
-                Objects.requireNonNullElse(partitionBy, model.partitionBy()),
-                model.rules()));
+                Objects.requireNonNullElse(partitionBy, model.partitionBy()), model.rules(), null, null, model.primaryKey() == null ? null : model.primaryKey().namedIn(model.schema())));
     }
 
     /** Gives what {@code create} makes, or else the table that has the name, as it is. */

@@ -44,7 +44,10 @@ public record Summary(Map<String, String> entries) {
     /** How many of the standing rows say that their key is deleted. */
     private static final String MARKERS = "tidewater.marker-records";
 
-    /** An amount of delete files, and the rows that they hide. */
+    /** Marks an overwrite that only puts the same standing rows in other files. */
+private static final String REWRITE = "tidewater.rewrite";
+
+/** An amount of delete files, and the rows that they hide. */
     public record Hidden(long files, long superseded, long markers) {
         public static final Hidden NONE = new Hidden(0, 0, 0);
 
@@ -127,7 +130,11 @@ public record Summary(Map<String, String> entries) {
 
     /** The summary of a child that holds the same rows in other files. */
     public Summary afterRewrite(Amount added, Amount removed, List<String> replacedKeys) {
-        return afterRemoving("replace", added, removed, replacedKeys);
+        if (!isKeyed()) { return afterRemoving("replace", added, removed, replacedKeys); }
+// A stream passes over a replace, and could then end without a row. It refuses an overwrite.
+Summary child = afterRemoving("overwrite", added, removed, replacedKeys);
+child.entries.put(REWRITE, "true");
+return child;
     }
 
     /** The summary of a child that lacks some whole files. */
@@ -216,7 +223,7 @@ public record Summary(Map<String, String> entries) {
         var kept = new LinkedHashMap<>(entries);
         kept.keySet()
                 .retainAll(Set.of(
-                        "operation", "added-data-files", "added-records", TOTAL_GENERATIONS, REPLACEMENT, OUTDATED));
+                        "operation", "added-data-files", "added-records", TOTAL_GENERATIONS, REPLACEMENT, REWRITE, OUTDATED));
         return new Summary(kept);
     }
 
@@ -237,10 +244,10 @@ public record Summary(Map<String, String> entries) {
         return entries.containsKey(OUTDATED);
     }
 
-    /** Whether it adds rows that writers sent. With a primary key that is an overwrite, but so is a {@link #squashed} snapshot. */
+    /** Whether it adds rows that writers sent. With a primary key that is an overwrite, but so are a rewrite and a {@link #squashed} snapshot. */
     public boolean isAppend() {
         String operation = entries.get("operation");
-        return "append".equals(operation) || ("overwrite".equals(operation) && entries.containsKey("added-records"));
+        return "append".equals(operation) || ("overwrite".equals(operation) && entries.containsKey("added-records") && !entries.containsKey(REWRITE));
     }
 
     public boolean isDelete() {
