@@ -134,7 +134,7 @@ def test_stock_readers_find_one_row_for_each_key_and_cannot_follow_in_silence(
         # A stream passes over a snapshot that only replaces files, and would end without a row.
         name = tables[1].name
         client.sort_by(name, ["day"])
-        wait_until(lambda: "deleted-data-files" in str(catalog.load_table(name).snapshots()[-1].summary), "a round")
+        wait_until(lambda: "tidewater.rewrite" in catalog.load_table(name).snapshots()[-1].model_dump_json(), "a round")
         spark.catalog.refreshTable(f"tw.{name}")
         follower = spark.readStream.table(f"tw.{name}").writeStream.format("noop").trigger(availableNow=True)
         with pytest.raises(StreamingQueryException, match="overwrite"):

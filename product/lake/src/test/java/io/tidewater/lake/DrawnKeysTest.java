@@ -343,8 +343,7 @@ class DrawnKeysTest {
         var rows = new HashMap<>(copy.rows);
         changes.forEach((id, row) -> rows.compute(id, (_, _) -> model.isMarker(row) ? null : row));
         rows.entrySet()
-                .removeIf(entry -> !model.standing.containsKey(entry.getKey())
-                        && forgotten.stream().anyMatch(row -> row == entry.getValue()));
+                .removeIf(entry -> !model.standing.containsKey(entry.getKey()) && forgotten.contains(entry.getValue()));
         assertThat(rows).isEqualTo(model.visible());
     }
 

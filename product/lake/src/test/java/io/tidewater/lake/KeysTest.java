@@ -138,9 +138,11 @@ class KeysTest {
         append("1=2", "2=2!");
         table.finish(round);
 
-assertRows("1=2", "3=1", "4=1");
-assertThat(table.summary()).containsEntry("operation", "overwrite");
-assertThat(table.base.timeline().sequence()).as("a round moves no position").isEqualTo(3);
+        assertRows("1=2", "3=1", "4=1");
+        assertThat(table.summary()).containsEntry("operation", "overwrite");
+        assertThat(table.base.timeline().sequence())
+                .as("a round moves no position")
+                .isEqualTo(3);
     }
 
     @Test

@@ -122,13 +122,16 @@ class KeyedTablesTest {
                 .satisfies(row -> assertThat(row).containsEntry("n", 3L));
     }
 
-    @Test void aTableLikeItHasItsKey() {
-String model = create("keyed.model", HIGHEST);
+    @Test
+    void aTableLikeItHasItsKey() {
+        String model = create("keyed.model", HIGHEST);
 
-assertThat(tidewater.createTableLike("keyed.twin", model).primaryKey()).isNotNull().isEqualTo(tidewater.describeTable(model).primaryKey());
-}
+        assertThat(tidewater.createTableLike("keyed.twin", model).primaryKey())
+                .isNotNull()
+                .isEqualTo(tidewater.describeTable(model).primaryKey());
+    }
 
-@Test
+    @Test
     void aFreshScanGivesTheRowThatStandsInEachMode() {
         Map.of(LAST, 2L, HIGHEST, 9L, FIRST, 5L).forEach((key, stands) -> {
             String table = create("keyed.mode" + stands, key);

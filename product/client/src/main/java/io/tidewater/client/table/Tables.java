@@ -61,7 +61,11 @@ public final class Tables {
                 Ids.draw(scheduler),
                 model.schema(),
                 Objects.requireNonNullElse(tablets, model.tablets()),
-                Objects.requireNonNullElse(partitionBy, model.partitionBy()), model.rules(), null, null, model.primaryKey() == null ? null : model.primaryKey().namedIn(model.schema())));
+                Objects.requireNonNullElse(partitionBy, model.partitionBy()),
+                model.rules(),
+                null,
+                null,
+                model.primaryKey() == null ? null : model.primaryKey().namedIn(model.schema())));
     }
 
     /** Gives what {@code create} makes, or else the table that has the name, as it is. */

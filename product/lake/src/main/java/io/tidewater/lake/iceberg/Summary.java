@@ -45,9 +45,9 @@ public record Summary(Map<String, String> entries) {
     private static final String MARKERS = "tidewater.marker-records";
 
     /** Marks an overwrite that only puts the same standing rows in other files. */
-private static final String REWRITE = "tidewater.rewrite";
+    private static final String REWRITE = "tidewater.rewrite";
 
-/** An amount of delete files, and the rows that they hide. */
+    /** An amount of delete files, and the rows that they hide. */
     public record Hidden(long files, long superseded, long markers) {
         public static final Hidden NONE = new Hidden(0, 0, 0);
 
@@ -130,11 +130,13 @@ private static final String REWRITE = "tidewater.rewrite";
 
     /** The summary of a child that holds the same rows in other files. */
     public Summary afterRewrite(Amount added, Amount removed, List<String> replacedKeys) {
-        if (!isKeyed()) { return afterRemoving("replace", added, removed, replacedKeys); }
-// A stream passes over a replace, and could then end without a row. It refuses an overwrite.
-Summary child = afterRemoving("overwrite", added, removed, replacedKeys);
-child.entries.put(REWRITE, "true");
-return child;
+        if (!isKeyed()) {
+            return afterRemoving("replace", added, removed, replacedKeys);
+        }
+        // A stream passes over a replace, and could then end without a row. It refuses an overwrite.
+        Summary child = afterRemoving("overwrite", added, removed, replacedKeys);
+        child.entries.put(REWRITE, "true");
+        return child;
     }
 
     /** The summary of a child that lacks some whole files. */
@@ -223,7 +225,13 @@ return child;
         var kept = new LinkedHashMap<>(entries);
         kept.keySet()
                 .retainAll(Set.of(
-                        "operation", "added-data-files", "added-records", TOTAL_GENERATIONS, REPLACEMENT, REWRITE, OUTDATED));
+                        "operation",
+                        "added-data-files",
+                        "added-records",
+                        TOTAL_GENERATIONS,
+                        REPLACEMENT,
+                        REWRITE,
+                        OUTDATED));
         return new Summary(kept);
     }
 
@@ -247,7 +255,10 @@ return child;
     /** Whether it adds rows that writers sent. With a primary key that is an overwrite, but so are a rewrite and a {@link #squashed} snapshot. */
     public boolean isAppend() {
         String operation = entries.get("operation");
-        return "append".equals(operation) || ("overwrite".equals(operation) && entries.containsKey("added-records") && !entries.containsKey(REWRITE));
+        return "append".equals(operation)
+                || ("overwrite".equals(operation)
+                        && entries.containsKey("added-records")
+                        && !entries.containsKey(REWRITE));
     }
 
     public boolean isDelete() {

@@ -1,6 +1,7 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableName;
@@ -39,6 +40,15 @@ class KeyedOrderTest {
         }
 
         assertThat(story.await(story.client.scan(KEYED, true))).isEqualTo(8 * (3 + 4));
+    }
+
+    @Test
+    void aClusterBelowLevelFiveRefusesAKey() {
+        try (var earlier = Story.atLevel(4, Story.hasty(), 1)) {
+            assertThatThrownBy(() -> earlier.await(
+                            earlier.client.createTable(KEYED, new PrimaryKey.ByName(List.of("key"), null, false))))
+                    .hasMessageContaining("needs level 5");
+        }
     }
 
     private void append(int rows) {
