@@ -95,7 +95,7 @@ Beside Paimon 2.1, as the design measured it on another day and with its own row
 | --- | --- | --- |
 | 300,000 changes to 50 million rows, until the receipt | 0.75 to 1.14 s, in eight runs | 2 s |
 | 300 checkpoints at once, of 10,000 rows and 3,000 changes: p99 | 683 to 958 ms, and 471 to 565 without a key, so 1.4 to 1.9 times. A seventh pair gave 2,820 and 750, and I did not find out why | 1.6 times, for 2,000 |
-
+| 50,000 changes a second to 2 million rows, for 90 s, on a very crowded machine | It kept up, and a checkpoint every 10 s took 0.3 to 0.8 s. The data files took 30 to 47 MB, where the standing rows take about 28 | 30 minutes, with under half superseded |
 
 Not measured: 2,000 checkpoints on several nodes, a takeover on real nodes, 30 minutes of changes, and the disk cache's speed. One commit of 50 million rows took 9 to 10 s of CPU, since it sweeps its files several times.
 A table without a key takes a few more null checks and completed futures in a commit. That was not timed alone.
