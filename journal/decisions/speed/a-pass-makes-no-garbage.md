@@ -72,6 +72,8 @@ The first version looked up each column's layout for each batch, and one-row bat
 **Memory bounds a checkpoint's passes.** A place was given back on the loop, so 21 places could leave cores idle while the loop was behind. Now the pass starts at once and waits in `TimeSlices`. It holds no bytes there, since it reads only when it has a core.
 This saves no CPU, and I did not time it alone. An earlier prototype of it took one node's median p99 from 1,753 to 1,300 ms on a noisy host, and showed nothing on three nodes.
 
+At first no checkpoint's pass took a place, and each showed as queued until a core took it. `BurstTest` found the fault in that: while the store held their reads, nothing showed as running. So a pass still takes a place if one is free.
+
 Background passes keep their places. Without them, a node that has just taken over would start thousands of reads at once, ahead of its checkpoints' reads. Checkpoints keep them too if `workers` is below the cores, so the setting still means what it says.
 `WorkerPool.triggered` could not go: placement and the status need to know how many queued passes are checkpoints'.
 

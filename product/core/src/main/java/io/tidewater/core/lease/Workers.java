@@ -76,10 +76,10 @@ public interface Workers {
         /** For what it has yet to do. */
         void hasten(Due sooner);
 
-        /** Whether a core has taken its first slice. Until then a checkpoint's pass is as good as queued. */
+        /** Whether it has a place, or a core has taken its first slice. Until then a checkpoint's pass is as good as queued. */
         boolean hasBegun();
 
-        /** When that was, by the loop's clock. */
+        /** When a core took its first slice, by the loop's clock. */
         long begunNanos();
 
         /** How to make its next files, by what the node is short of now. Ask in the slice that makes them. */

@@ -32,7 +32,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A job starts when there is memory for it and a worker's <em>place</em> is free. A place is given back on the loop, which in a
  * burst comes round too seldom to keep the cores busy. So if the node has more places than cores, a checkpoint's pass needs only the
- * memory. It then waits in {@link TimeSlices}, where a core takes it without a turn on the loop, and is shown as queued until then.
+ * memory, and takes a place only if one is free. It then waits in {@link TimeSlices}, where a core takes it without a turn on the loop, and
+ * without a place it is shown as queued until then.
  */
 public final class WorkerPool implements Workers {
     /** A burst's passes arrive unevenly, so the cores still count as scarce for this long after one had to wait. */
@@ -46,6 +47,7 @@ public final class WorkerPool implements Workers {
 
     private final class Running implements Worker {
         private final Job job;
+        private final boolean gotPlace;
         private final TimeSlices.Series computing;
         private final Kind kind;
         private final int bucket;
@@ -61,7 +63,7 @@ public final class WorkerPool implements Workers {
         private CompletableFuture<?> lent = Futures.done();
 
         private Running(Job job, Due due, JobQueue room) {
-            boolean needsPlace = needsPlace(job);
+            this.gotPlace = needsPlace(job) || placed.size() < workers;
             this.job = job;
             this.computing = slices.new Series(due);
             this.kind = job.kind();
@@ -74,7 +76,7 @@ public final class WorkerPool implements Workers {
             triggeredStarted += checkpoints;
             countCheckpoints();
             running.put(job, this);
-            if (needsPlace) {
+            if (gotPlace) {
                 placed.add(this);
             }
         }
@@ -109,7 +111,7 @@ public final class WorkerPool implements Workers {
 
         @Override
         public boolean hasBegun() {
-            return computing.hasBegun();
+            return gotPlace || computing.hasBegun();
         }
 
         @Override
@@ -119,7 +121,7 @@ public final class WorkerPool implements Workers {
 
         /** Whether it has started without a place, and no core has taken it yet. */
         private boolean isAsGoodAsQueued() {
-            return !hasBegun() && !placed.contains(this);
+            return !hasBegun();
         }
 
         @Override

@@ -316,11 +316,12 @@ public class WorkerPoolTest {
         settle();
         assertThat(started).hasSize(240);
         started.forEach(job -> job.worker.execute(() -> {}));
-        core.remove().run();
+        assertThat(pool.status(0).running()).as("those that found a place").isEqualTo(3);
+        IntStream.range(0, 4).forEach(_ -> core.remove().run());
 
-        assertThat(pool.status(0)).isEqualTo(new NodeStatus.PoolStatus(3, 1, 0, 299, 0, 0));
-        assertThat(started).filteredOn(job -> job.worker.hasBegun()).containsExactly(started.getFirst());
-        assertThat(pool.placeOf(started.get(101))).isEqualTo(100);
+        assertThat(pool.status(0)).isEqualTo(new NodeStatus.PoolStatus(3, 4, 0, 296, 0, 0));
+        assertThat(started).filteredOn(job -> job.worker.hasBegun()).isEqualTo(started.subList(0, 4));
+        assertThat(pool.placeOf(started.get(104))).isEqualTo(100);
     }
 
     @Test
