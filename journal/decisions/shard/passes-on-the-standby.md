@@ -32,13 +32,20 @@ On real nodes, each row is a single run of `slow-node --deployed`. Times are in 
 | --- | --- | --- | --- | --- |
 | release 0.4's, which drains after 4 s of waits | full, on a quiet machine | 1.38 | 4.83 | 4.53 |
 | lending | full, on a host that withheld 2 to 4 of 32 cores | 1.34 | 4.14 | 3.68 |
+| draining | full, on a host that withheld 4 of 32 cores | 3.46 | 4.35 | 5.03 |
 | draining | 8%, on four crowded cores | 0.63 | 0.93 | 0.59 |
 
-The small run says nothing of a full burst, but its timeline does not depend on the size. The placer's verdict came 1.0 s after the crawl began, and the last shard was served again at 1.6 s, before the burst.
-At full size the burst then runs on two nodes, as in `dense-kill`, which had a p99 of 2.3 s in the same hour.
+**Neither design met the aims of 2 s at full size, and draining was no better than lending there.** Both full runs were on crowded hosts, and neither was repeated.
+
+In the small run the placer's verdict came 1.0 s after the crawl began, and the last shard was served again at 1.6 s, before the burst. I expected the same at full size, and so a p99 like that of `dense-kill`, 2.3 s.
+Instead the sound nodes were half idle for the first 5 s, so the verdict or the takeovers came late. That run's logs were not kept. These are my guesses, of which none was tested:
+
+- A node must lose twice as much as the median node's worst fifth of a second, and a placer that loses 40% of any fifth writes no map. A crowded host can bring about either.
+- The slow node's socket threads are full at this load, so its report may have queued there.
+- A standby that had dropped its copy of a log would have had to replay all of it.
 
 ## The choice
 
-Draining. Lending moves only the passes. The handshakes, the commits, the log and every append stay on the slow node, whose appends waited over 1 s for ten seconds on end.
+Draining, by reasoning and by the small run, until a quiet machine has timed both. Lending moves only the passes. The handshakes, the commits, the log and every append stay on the slow node, whose appends waited over 1 s for ten seconds on end.
 It also needs a new call between nodes, and a helper that pauses could upload a file long after the owner has given its number up. Lending would help where draining cannot: a node that turns slow in the middle of a burst, or a burst that falls on one node's tables.
 Neither was measured.
