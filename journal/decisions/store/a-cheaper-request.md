@@ -41,6 +41,20 @@ One loop is the cheapest, and I landed it, in commit 21976e4d6. Only then did I 
 `dense` on a quiet machine showed it again. Each node's lone loop levelled off at 0.55 of a core, which is a thread's share of busy cores, and had done under two thirds of its work when the passes had done nine tenths of theirs.
 So there are two again. A benchmark with cores to spare cannot show this.
 
+A whole node then tried four settings by turns, on a quiet machine. It took 667 checkpoints every 5 s, with five bursts for each setting, and each loop kept 768 connections ready.
+
+| upload loops | round | p99 of each burst, ms | its median |
+| --- | --- | --- | --- |
+| two | none | 1,220; 989; 938; 1,059; 1,100 | 1,059 |
+| **two** | **2 ms** | 1,008; 817; 903; 989; 1,019 | **989** |
+| one | 2 ms | 1,116; 1,031; 1,043; 991; 1,016 | 1,031 |
+| two | 5 ms | 911; 977; 811; 1,088; 985 | 977 |
+
+The ranges overlap. Rounds of 2 ms beat none in each of the five pairs, though the first pair also differs in how warm the node was. One loop's median wait was about 80 ms longer than that of two.
+Rounds of 5 ms showed no further gain.
+
+In `dense --deployed` on a quiet machine, still with one loop, the upload loops took 571 and 468 µs a checkpoint, and the log's loop 198 and 162. That is about three times the floor.
+
 ## Why files waited
 
 This ran in virtual time: the real `RetryingStore` on three nodes, and eight buckets that each take 3,500 writes a second and save up 100 ms of that. Each cell is the p99 of the end of a checkpoint's four uploads, in ms, as the mean of six seeds.
