@@ -44,7 +44,7 @@ With [passes that make little garbage](a-pass-makes-no-garbage.md), one node all
 A young generation holds 1,300 MB, so a burst now meets one young collection on some nodes and none on others. On the quiet machine, one run of `dense` had two such pauses on its three nodes, of 20 and 25 ms.
 
 **The other run met a concurrent marking,** with eleven pauses of 15 to 48 ms and 710 µs of CPU for each checkpoint. Its log did not say what began it.
-My guess is that rows in memory, the standby's included, hold the heap near the threshold of 60%, and that a burst's large arrays tip it over. Making the pool beforehand removes most of those arrays.
-A lone node stayed under half of that threshold, and its one marking was begun by the code cache.
+A later run logged the causes. On two of three nodes, 3.1 to 3.4 GB of a 5.4 GB heap were in use after each collection in the burst, where the threshold for marking is 3.2. Large arrays then began a marking again and again, four times in 1.2 s on one node.
+The third node held 1.9 GB and had no pause in the burst. That run was from before the pool was made beforehand, which removes most of a burst's large arrays but not the heap's nearness to the threshold.
 
-So no option of the collector was changed. A higher threshold is the next thing to try, and needs the tests of small heaps beside it. Compact object headers were not tried.
+No option of the collector was changed, since no run was left to time one. `-XX:InitiatingHeapOccupancyPercent=72` is the next thing to try, with the tests of small heaps beside it. Compact object headers were not tried.

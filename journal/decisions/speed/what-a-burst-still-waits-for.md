@@ -1,4 +1,4 @@
-# Merging ahead, putting work off, and copying large passes: none was adopted
+# Large passes copy too, but merging ahead and putting work off were not adopted
 
 ## The problem
 
@@ -49,7 +49,7 @@ Cores are idle while the last uploads and log writes are answered, so work that 
 
 ## Letting large passes copy
 
-A pass of 4 MiB or more compresses even in a burst. There are only a few, but they are the hot table's and the largest tables', and Zstandard was a quarter of all the passes' CPU.
+A pass of 4 MiB or more used to compress even in a burst. There are only a few, but they are the hot table's and the largest tables', and Zstandard was a quarter of all the passes' CPU.
 
 I raised that limit to 20 MiB, and ran one node each way on crowded cores. Handshakes took 27% longer in the second run, so its figures are scaled down by that.
 
@@ -59,7 +59,11 @@ I raised that limit to 20 MiB, and ran one node each way on crowded cores. Hands
 | they copy | 730 | 91 | 304 | 94% |
 
 That is about 200 µs a checkpoint, or 40 ms. But the hot table's larger files take longer to upload, and it is the last to end already. Maintenance must also write those files again, where today it copies their row groups.
-So the limit stays. The design is the commit "Let a burst's large passes leave their pages raw too", which the next commit reverts.
+On that evidence I first kept the old limit, which is why history has the change, its revert, and the change again.
+
+One run of `dense` each way on three nodes then gave a p99 of 2,562 ms with the old limit and 1,964 with the new, whose slowest checkpoint took 2,200. The workers took 2,372 and 1,433 µs a checkpoint.
+The host withheld cores in both runs, more of them in the second, and both met a marking of the heap. So the size of the gain is not known, but both comparisons point the same way. **The limit is now 20 MiB.**
+What maintenance later pays to compress those files was not measured.
 
 ## Where to look next
 

@@ -39,8 +39,8 @@ public final class WorkerPool implements Workers {
     /** A burst's passes arrive unevenly, so the cores still count as scarce for this long after one had to wait. */
     private static final long SCARCE_NANOS = Duration.ofMillis(125).toNanos();
 
-    /** One connection takes longer over a larger file's extra bytes than a core would take to compress them. */
-    private static final long LARGEST_COPIED_BYTES = 4 << 20;
+    /** A larger pass is a backlog or a load, whose files would cost too much to upload raw and to write again. */
+    private static final long LARGEST_COPIED_BYTES = 20 << 20;
 
     /** Starting a pass takes the loop some tens of microseconds, and appends must not wait for a thousand. */
     private static final int STARTS_A_TURN = 64;

@@ -133,7 +133,7 @@ final class PassFiles {
         Function<List<Block>, Step> join =
                 rows -> Step.of(piece.number(), lake.join(table, rows, prefix, pieceCount, effort), fetched);
         long decodingBytes = UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES);
-        return decodingBytes == 0 && piece.loggedBytes() >= SIDE_BY_SIDE_BYTES
+        return decodingBytes == 0 && effort == Lake.Effort.COMPRESS && piece.loggedBytes() >= SIDE_BY_SIDE_BYTES
                 ? encodeSideBySide(table, blocks, worker).thenApply(join)
                 : memory.take(decodingBytes, () -> join.apply(blocks), worker);
     }
