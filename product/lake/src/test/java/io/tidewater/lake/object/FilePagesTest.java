@@ -63,7 +63,7 @@ class FilePagesTest {
                 begun.complete(null);
                 try {
                     while (Arrays.equals(body.toArray(), file)) {
-                        Thread.yield();
+                        Thread.onSpinWait();
                     }
                     return "sent other bytes";
                 } catch (IllegalStateException released) {

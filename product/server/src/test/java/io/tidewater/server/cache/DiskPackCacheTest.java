@@ -1,14 +1,11 @@
 package io.tidewater.server.cache;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.tidewater.api.table.Generation.PackRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -140,7 +137,7 @@ class DiskPackCacheTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void aWorkerReadsWhatIsInMemoryAndLeavesTheRestToTheDisksThreads() throws IOException {
+    void aWorkerReadsWhatIsInMemoryAndLeavesTheRestToTheDisksThreads() throws IOException, InterruptedException {
         try (var cache = new DiskPackCache(dir, () -> 2_000_000)) {
             byte[] pack = pack(0, 256 * 4096);
             cache.put("pack", pack);
@@ -154,13 +151,10 @@ class DiskPackCacheTest {
             assertThat(cache.readFromMemory(new PackRange("pack", pack.length - 1, 2), target, 0))
                     .isFalse();
 
-            // A direct write drops the file's pages from memory.
-            try (var file = FileChannel.open(packFiles().getFirst(), WRITE, ExtendedOpenOption.DIRECT)) {
-                file.write(ByteBuffer.allocateDirect(pack.length + 4096)
-                        .alignedSlice(4096)
-                        .put(pack)
-                        .flip());
-            }
+            // This drops the file's pages from memory.
+            var drop = new ProcessBuilder(
+                    "dd", "of=" + packFiles().getFirst(), "oflag=nocache", "conv=notrunc,fdatasync", "count=0");
+            assertThat(drop.start().waitFor()).isZero();
             assertThat(cache.readFromMemory(range, target, 7)).isFalse();
             assertThat(cache.read("pack", 0, pack.length)).contains(pack);
             assertThat(cache.readFromMemory(range, target, 7)).isTrue();
