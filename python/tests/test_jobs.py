@@ -144,6 +144,17 @@ def test_a_run_cannot_commit_past_rows_that_it_has_not_read(
     assert line.outputs() == [[1], []]
 
 
+def test_a_count_with_another_filter_needs_a_mark_which_may_come_first(line: Pipeline) -> None:
+    with pytest.raises(TidewaterError, match="that pass id > 0"), line.open() as job:
+        job.append(line["x"], job.new_rows(line["a"]))
+        job.new_rows(line["a"], where="id > 0").count()
+    with line.open() as job:
+        job.mark_read(line["a"])
+        job.append(line["x"], job.new_rows(line["a"]))
+        job.new_rows(line["a"], where="id > 0").count()
+    assert line.outputs() == [[1], []]
+
+
 def test_an_input_misspelt_in_capitals_does_not_keep_its_namespace_from_having_jobs(line: Pipeline) -> None:
     with pytest.raises(TidewaterError, match="no table"):
         line.tw.job("copy", inputs=[line["a"].capitalize()])

@@ -137,6 +137,7 @@ class Job:
         self._new_part = new_part
         # For each input that the commit moves on, the scans of its new rows by their filters.
         self._read: dict[str, dict[str | None, list[Scan]]] = {}
+        self._marked: set[str] = set()
         self._own: dict[str, PartWriter] = {}
         self._parts: dict[str, list[Part]] = {}
         self._ended = False
@@ -178,6 +179,7 @@ class Job:
         self.receipt(table)
         with self._step("a read has failed"):
             self._read[table] = {}
+            self._marked.add(table)
 
     def append(self, table: str, rows: Rows | Iterable[ArrowStream]) -> None:
         """Adds any number of rows to the commit. A reader or a generator is read a little at a time.
@@ -212,8 +214,9 @@ class Job:
         table = scans[-1].table.partition("@")[0]
         if scans[-1]._last_read.failed:
             why = f"reading {table} has failed, and a commit would skip its rows for good. Run it again"
-        elif not any(scan._last_read.ended for scan in scans) and scans[-1].count():
-            why = f"it has not read all the new rows of {table}, and a commit would skip them for good"
+        elif table not in self._marked and not any(scan._last_read.ended for scan in scans) and scans[-1].count():
+            passing = f" that pass {where}" if (where := scans[-1].request["where"]) else ""
+            why = f"it has not read all the new rows of {table}{passing}, and a commit would skip them for good"
             why += ". Read them to the end, or call mark_read"
         else:
             return

@@ -11,9 +11,11 @@ import io.tidewater.api.transaction.Part;
 import io.tidewater.client.job.JobRun;
 import io.tidewater.client.scan.Scan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class Job implements AutoCloseable {
     private final Tidewater client;
     private final JobRun run;
     private final Map<TableName, Map<String, NewRows>> read = new LinkedHashMap<>();
+    private final Set<TableName> marked = new HashSet<>();
     private final Map<TableName, StagedPart> own = new LinkedHashMap<>();
     private final Map<TableName, List<Part>> parts = new LinkedHashMap<>();
     private boolean appended;
@@ -90,7 +93,9 @@ public final class Job implements AutoCloseable {
     /** Says that the job is done with this input's new rows, so that the commit moves past them whether or not it has read them. */
     public void markRead(String input) {
         checkUsable();
-        read.put(receipt(input).table(), new LinkedHashMap<>());
+        TableName table = receipt(input).table();
+        read.put(table, new LinkedHashMap<>());
+        marked.add(table);
     }
 
     /** The schema in which this run writes to an output. */
@@ -138,8 +143,9 @@ public final class Job implements AutoCloseable {
         String why;
         if (rows.scan.hasFailed()) {
             why = "reading " + table + " has failed, and a commit would skip its rows for good. Run it again";
-        } else if (!rows.scan.hasGivenAllRows() && client.count(rows.receipt, rows.request) > 0) {
-            why = "it has not read all the new rows of " + table
+        } else if (!marked.contains(table) && !rows.scan.hasGivenAllRows() && client.count(rows.receipt, rows.request) > 0) {
+            String where = rows.request.where();
+            why = "it has not read all the new rows of " + table + (where == null ? "" : " that pass " + where)
                     + ", and a commit would skip them for good. Read them to the end, or call markRead";
         } else {
             return;

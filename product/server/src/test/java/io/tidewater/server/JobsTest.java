@@ -98,6 +98,21 @@ class JobsTest {
     }
 
     @Test
+    void anInputStaysMarkedAsReadWhenItsRowsAreCountedAfterwards() {
+        tidewater.createTable("marked.in", "id long");
+        try (var feed = tidewater.stream("marked.in", "feed")) {
+            feed.append(List.of(Map.of("id", 1)));
+        }
+        for (long rows : List.of(1L, 0L)) {
+            try (var job = tidewater.job("count", List.of("marked.in"))) {
+                job.markRead("marked.in");
+                assertThat(job.newRows("marked.in").count()).isEqualTo(rows);
+                job.commit();
+            }
+        }
+    }
+
+    @Test
     void aScanBetweenTwoCommitsDoesNotPassForWhatTheSecondHasRead() {
         tidewater.createTable("reread.t", "id long");
         try (var out = tidewater.transaction("reread.t", "days")) {

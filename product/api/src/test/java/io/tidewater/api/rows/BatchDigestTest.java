@@ -14,9 +14,14 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Every rule holds for both digests, since a cluster stores the older one until it reaches level 5. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class BatchDigestTest {
     private static final Schema SCHEMA = Schema.parse("""
             id int not null, flag boolean, ratio float, price decimal(9,2), key uuid, url string,
@@ -33,6 +38,12 @@ class BatchDigestTest {
         Map.of("k", List.of(1L, 2L))
     };
     private static final Object[] BARE = {8, null, null, null, null, null, null, null};
+
+    private final boolean joinsTexts;
+
+    BatchDigestTest(boolean joinsTexts) {
+        this.joinsTexts = joinsTexts;
+    }
 
     /** Logs and snapshots hold these numbers, so they must never change. */
     @Test
@@ -213,7 +224,7 @@ class BatchDigestTest {
                 .isFalse();
     }
 
-    private static long digestOfMap(String keyType, Map<String, Integer> entries) {
+    private long digestOfMap(String keyType, Map<String, Integer> entries) {
         return digest(RowBatch.builder(Schema.parse("m map<" + keyType + ", int>"))
                         .addRow(Map.of("m", entries))
                         .build())
@@ -240,19 +251,19 @@ class BatchDigestTest {
         assertThat(digest(schema, one)).isEqualTo(digest(schema, other));
     }
 
-    private static BatchDigest digest(Schema schema, String hex) {
+    private BatchDigest digest(Schema schema, String hex) {
         byte[] batch = HexFormat.of().parseHex(hex.replace(" ", ""));
         BatchCodec.validate(schema, batch);
-        return BatchDigest.ofJoinedTexts(schema, batch);
+        return joinsTexts ? BatchDigest.ofJoinedTexts(schema, batch) : BatchDigest.of(schema, batch);
     }
 
-    private static BatchDigest digest(RowBatch rows) {
+    private BatchDigest digest(RowBatch rows) {
         byte[] batch = BatchCodec.encode(rows);
         BatchDigest older = BatchDigest.of(rows.schema(), batch);
         BatchDigest joined = BatchDigest.ofJoinedTexts(rows.schema(), batch);
         long all = rows.rowCount() <= 2 ? older.all() : joined.all();
         assertThat(joined).isEqualTo(new BatchDigest(all, older.firstRow(), older.lastRow()));
-        return joined;
+        return joinsTexts ? joined : older;
     }
 
     private static Object[] withUrl(String url) {

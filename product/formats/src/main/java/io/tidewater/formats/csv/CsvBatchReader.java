@@ -103,7 +103,7 @@ public final class CsvBatchReader extends TextBatchReader {
             int cell = sources[i];
             ColumnBuilder out = columns[i];
             if (cell >= 0) {
-                input.databaseText().check(cells, cell, verbatim[i]);
+                input.databaseText().check(cells, cell, verbatim[i], input.line());
             }
             if (cell >= 0
                     && plain[i]

@@ -27,6 +27,9 @@ final class DatabaseText {
     /** Whether some value is spelt as no database would export it, which shows that the file's backslashes are text. */
     private boolean sawPlainText;
 
+    /** The first line that may have escapes. A refusal names it, since it may come only at the end of the input. */
+    private long firstInDoubt = Long.MAX_VALUE;
+
     DatabaseText(CsvOptions options, Dialect dialect) {
         isDeclared = options.hasEscapes();
         isPiped = options.origin().unendedLine() != null;
@@ -52,11 +55,12 @@ final class DatabaseText {
         sawQuotedEscapes |= other.sawQuotedEscapes;
         hasDatabaseNulls |= other.hasDatabaseNulls;
         sawPlainText |= other.sawPlainText;
+        firstInDoubt = Math.min(firstInDoubt, other.firstInDoubt);
         return true;
     }
 
     /** @param verbatim whether the value's column would store it as it is spelt */
-    void check(Cells cells, int cell, boolean verbatim) {
+    void check(Cells cells, int cell, boolean verbatim, long line) {
         if (cells.isDatabaseNull(cell)) {
             mayBeAnExport = true;
             hasDatabaseNulls = true;
@@ -73,6 +77,9 @@ final class DatabaseText {
         }
         if (verbatim && escapesInDoubt && !sawPlainText) {
             sawPlainText = cells.isUnlikeAnExport(cell);
+        }
+        if (sawEscapes || sawQuotedEscapes) {
+            firstInDoubt = Math.min(firstInDoubt, line);
         }
         if (sawQuotedEscapes && hasDatabaseNulls) {
             throw new BadRowException(
@@ -92,9 +99,9 @@ final class DatabaseText {
     void refuseIfInDoubt() {
         if ((sawEscapes || sawQuotedEscapes) && !sawPlainText) {
             throw new BadRowException(
-                    "the backslashes here, or on an earlier line, may be escapes or text: give --quoting "
+                    "the backslashes here may be escapes or text: give --quoting "
                             + (sawEscapes ? "backslash" : "escaped")
-                            + " for a database's export, or --quoting csv if they are text");
+                            + " for a database's export, or --quoting csv if they are text").atLine(firstInDoubt);
         }
     }
 }
