@@ -143,7 +143,9 @@ public final class Job implements AutoCloseable {
         String why;
         if (rows.scan.hasFailed()) {
             why = "reading " + table + " has failed, and a commit would skip its rows for good. Run it again";
-        } else if (!marked.contains(table) && !rows.scan.hasGivenAllRows() && client.count(rows.receipt, rows.request) > 0) {
+        } else if (!marked.contains(table)
+                && !rows.scan.hasGivenAllRows()
+                && client.count(rows.receipt, rows.request) > 0) {
             String where = rows.request.where();
             why = "it has not read all the new rows of " + table + (where == null ? "" : " that pass " + where)
                     + ", and a commit would skip them for good. Read them to the end, or call markRead";

@@ -108,14 +108,30 @@ class DoubtfulInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a\\nb", "Q:\\nwhy", "plan C:\\ngo", "Plan B:\\tgo", "NOTE:\\tgo", "C:\\\\scans", "\"C:\\\\scans\""})
+    @ValueSource(
+            strings = {
+                "a\\nb",
+                "Q:\\nwhy",
+                "plan C:\\ngo",
+                "Plan B:\\tgo",
+                "NOTE:\\tgo",
+                "C:\\\\scans",
+                "\"C:\\\\scans\""
+            })
     void escapesAmongCommasNeedTheirFlagUnlessTheFileShowsThatNoDatabaseWroteIt(String cell) throws IOException {
         String text = "id,note\n1," + cell + "\n2,tea\n";
 
         assertThatThrownBy(() -> read(CSV, text, NOTES, PLAIN, Reading.PLAIN))
                 .hasMessageContainingAll("line 2:", "--quoting");
         String asText = read(CSV, text, NOTES, csv(null, Quoting.CSV, null), Reading.PLAIN);
-        for (String proof : List.of("C:\\temp", "C:\\new", "cannot open E:\\temp\\new.txt", "file:///C:\\temp", "a\\d", "\"a\\d\"", "\"say \"\"hi\"\"\"")) {
+        for (String proof : List.of(
+                "C:\\temp",
+                "C:\\new",
+                "cannot open E:\\temp\\new.txt",
+                "file:///C:\\temp",
+                "a\\d",
+                "\"a\\d\"",
+                "\"say \"\"hi\"\"\"")) {
             assertThat(read(CSV, text + "3," + proof + "\n", NOTES, PLAIN, Reading.PLAIN))
                     .startsWith(asText);
         }

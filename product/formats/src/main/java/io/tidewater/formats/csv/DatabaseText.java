@@ -98,10 +98,10 @@ final class DatabaseText {
     /** Refuses an input that has backslashes, if a database could have written them all. */
     void refuseIfInDoubt() {
         if ((sawEscapes || sawQuotedEscapes) && !sawPlainText) {
-            throw new BadRowException(
-                    "the backslashes here may be escapes or text: give --quoting "
+            throw new BadRowException("the backslashes here may be escapes or text: give --quoting "
                             + (sawEscapes ? "backslash" : "escaped")
-                            + " for a database's export, or --quoting csv if they are text").atLine(firstInDoubt);
+                            + " for a database's export, or --quoting csv if they are text")
+                    .atLine(firstInDoubt);
         }
     }
 }
