@@ -45,7 +45,7 @@ A lone job waits for the store instead. It made five trips, one after another: a
 
 | change | by itself |
 | --- | --- |
-| **A scan of a receipt needs no log write** | A lone job's median, in three pairs of runs: 389 to 334 ms, 436 to 381, and 428 to 354. The checkpoint's own median moved by 3 to 11. Its p99 went from 676 to 590, 1,983 to 741, and 729 to 746 |
+| **A scan of a receipt needs no log write** (taken out again: see below) | A lone job's median, in three pairs of runs: 389 to 334 ms, 436 to 381, and 428 to 354. The checkpoint's own median moved by 3 to 11. Its p99 went from 676 to 590, 1,983 to 741, and 729 to 746 |
 | **The version is stored beside the files,** and offers overlap | A lone hot checkpoint's median: 460 to 385 ms, with the slowest 794 to 584. Two more pairs, beside a compiler: 599 to 563 and 677 to 621, with the slowest 1,536 to 1,099 and 1,067 to 1,084 |
 | **A head start for several tablets** | Ten bursts of 500 tables each way. The hot table's median was 942 ms before and 935 after, while the others' rose from 726 to 824. That is either a gain of 100 ms or noise, and one pair cannot say which |
 | The warm-up plays whole jobs | Not timed alone. It had never opened a transaction or read a receipt |
@@ -54,8 +54,9 @@ A lone job waits for the store instead. It made five trips, one after another: a
 | `job()` opens and checkpoints side by side | Not timed. It saves one log write, and the bench uses transactions |
 
 **The scan.** Rule R6 makes an owner write to its log before it answers a read, in case it has been deposed. But a receipt's rows never change, and a deposed owner reads the same ones.
-So a write within the last second now suffices, and the checkpoint has just made one. A stale owner could refuse wrongly, so any refusal is tried again with the proof.
+So we let a write within the last second suffice, and the checkpoint has just made one. A stale owner could refuse wrongly, so any refusal is tried again with the proof.
 What is lost is that a just-deposed owner may serve a receipt of a table which its successor has dropped within that second.
+That is a lease, and it broke the promise `LostClaimCommitsNothing`, so it was [taken out again](../testing/trying-the-promises.md#what-broke). Commit 37e9d319c has it. The figures above that are marked "after" or "later" still include its gain.
 
 **The early version.** A tablet away from the home went through five trips: its upload, its merge's log write, its mark, the metadata, and the version's log write. The metadata now goes up beside the first three.
 A background merge's offer also used to hold up the checkpoint's, and a busy home gathered nothing, so one checkpoint could wait for two versions.

@@ -727,7 +727,6 @@ components:
         table: {$ref: '#/components/schemas/TableName'}
         with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal.}
         any_files: {type: boolean, description: Keeps with_merges from waiting for files to be written again for stock readers.}
-        recent: {type: boolean, description: Without with_merges it allows an answer that is up to a second old and saves a log write.}
     AlterTableCall:
       type: object
       description: Makes this schema the one that follows from_schema_id.

@@ -110,19 +110,12 @@ public sealed interface Call<R extends Reply> {
      * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal.
      *
      * @param anyFiles whether that reader need not wait for files to be written again for stock readers
-     * @param recent whether an owner may answer without a log write if it has made one within the last second. It may have lost the
-     *     shard since, so the answer serves only to check a receipt that the caller has already
      */
     @JsonTypeName("describe_table")
     record DescribeTable(
             TableName table,
             @Nullable Boolean withMerges,
-            @Nullable Boolean anyFiles,
-            @Nullable Boolean recent) implements ToTablet<Reply.Table> {
-        public DescribeTable(TableName table, @Nullable Boolean withMerges, @Nullable Boolean anyFiles) {
-            this(table, withMerges, anyFiles, null);
-        }
-
+            @Nullable Boolean anyFiles) implements ToTablet<Reply.Table> {
         public DescribeTable(TableName table, @Nullable Boolean withMerges) {
             this(table, withMerges, null);
         }

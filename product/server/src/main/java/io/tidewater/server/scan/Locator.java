@@ -50,18 +50,8 @@ final class Locator {
     Sources locate(Requester sender, Name name, ScanRequest request, ScanMemory.Lease lease) {
         requireReceiptForSince(name, request);
         if (name.pin() != null) {
-            String pin = name.pin();
-            return pinned.read(
-                    sender,
-                    name.table(),
-                    pin,
-                    version -> new Sources(
-                            version.definition(),
-                            version.base(),
-                            pin,
-                            List.of(),
-                            List.of(),
-                            version.sequenceOf(request)));
+            var version = pinned.fetch(sender, name.table(), name.pin());
+            return new Sources(version.definition(), version.base(), name.pin(), List.of(), List.of(), version.sequenceOf(request));
         }
         while (true) {
             Sources sources = sourcesOf(sender.await(plan(sender, name, request.baseOnly())));

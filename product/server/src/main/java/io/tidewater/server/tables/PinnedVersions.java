@@ -11,7 +11,6 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.TableFolders;
@@ -28,7 +27,6 @@ import io.tidewater.server.http.Requester;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version of a table that a {@link PinnedName} stands for. */
@@ -93,26 +91,11 @@ public final class PinnedVersions {
      * it is the newest, it comes from the store: the lake's cache could outlive the files that it names.
      */
     public Version fetch(Requester sender, TableName table, String pin) {
-        return Expiry.outlast(_ -> fetchOnce(sender, table, pin, false));
+        return Expiry.outlast(_ -> fetchOnce(sender, table, pin));
     }
 
-    /**
-     * Gives what {@code use} makes of the version, and saves the log write by which the table's owner would first prove its claim. A
-     * version never changes, so a deposed owner reads the same rows. It may wrongly refuse them, so only a proved refusal counts.
-     */
-    public <T> T read(Requester sender, TableName table, String pin, Function<Version, T> use) {
-        try {
-            return use.apply(fetchOnce(sender, table, pin, true));
-        } catch (TidewaterException unproved) {
-            return use.apply(fetch(sender, table, pin));
-        }
-    }
-
-    private Version fetchOnce(Requester sender, TableName table, String pin, boolean recent) {
-        Reply.Table current = sender.await(
-                recent
-                        ? client.caller(sender).call(new Call.DescribeTable(table, null, null, true))
-                        : client.tables(sender).describe(table));
+    private Version fetchOnce(Requester sender, TableName table, String pin) {
+        Reply.Table current = sender.await(client.tables(sender).describe(table));
         TableDefinition now = current.definition();
         String folders = TableFolders.of(now).stem();
         String key = PinnedName.metadataKey(pin)

@@ -15,8 +15,6 @@ import java.util.function.Predicate;
  * table is missing, it proves that it is still the owner (rule R6).
  */
 public final class Lookup {
-    private static final long MOMENT_MILLIS = 1000;
-
     private final ShardContext context;
     private final DefinitionPropagator propagator;
 
@@ -42,15 +40,6 @@ public final class Lookup {
     CompletableFuture<Tablet> expected(TabletRef ref, Predicate<Tablet> expectation) {
         Tablet tablet = context.state().find(ref);
         return tablet != null && expectation.test(tablet) ? Futures.completed(tablet) : confirmed(ref);
-    }
-
-    /** The tablet as it was at most a moment ago. That needs no write if the log has just had one, as after a checkpoint. */
-    CompletableFuture<Tablet> recent(TabletRef ref) {
-        long provedMillis = context.log().readableUntilMillis()
-                - context.settings().retention().toMillis();
-        boolean isFresh =
-                context.log().isOpen() && Math.abs(context.env().loop().wallMillis() - provedMillis) < MOMENT_MILLIS;
-        return expected(ref, tablet -> isFresh && !tablet.hasIntent());
     }
 
     /** For use once a position has counted for the request. */

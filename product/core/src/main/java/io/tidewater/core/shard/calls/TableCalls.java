@@ -191,11 +191,7 @@ public final class TableCalls {
     }
 
     public CompletableFuture<Reply> describe(Call.DescribeTable call) {
-        var home = new TabletRef(call.table(), null, 0);
-        boolean withMerges = Boolean.TRUE.equals(call.withMerges());
-        return Boolean.TRUE.equals(call.recent()) && !withMerges
-                ? lookup.recent(home).thenApply(views::table)
-                : describe(home, withMerges, Boolean.TRUE.equals(call.anyFiles()));
+        return describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()), Boolean.TRUE.equals(call.anyFiles()));
     }
 
     public CompletableFuture<Reply> alter(Call.AlterTable call) {
