@@ -19,7 +19,7 @@ final class ProtocolOptions {
                     Kind.COUNT_OR_ZERO,
                     Settings::workers,
                     Settings.Builder::workers,
-                    "How many passes may read and encode at once, in the whole cluster. Give every node the same number. 0 means 64 for every three nodes, and at least 64."),
+                    "How many passes may encode at once, in the whole cluster. On a node with fewer cores than its share, the cores and memory limit checkpoints instead. Give every node the same number. 0 means 64 for every three nodes, and at least 64."),
             tunable(
                     "shards",
                     Kind.COUNT,
