@@ -51,7 +51,13 @@ final class Locator {
         requireReceiptForSince(name, request);
         if (name.pin() != null) {
             var version = pinned.fetch(sender, name.table(), name.pin());
-            return new Sources(version.definition(), version.base(), name.pin(), List.of(), List.of(), version.sequenceOf(request));
+            return new Sources(
+                    version.definition(),
+                    version.base(),
+                    name.pin(),
+                    List.of(),
+                    List.of(),
+                    version.sequenceOf(request));
         }
         while (true) {
             Sources sources = sourcesOf(sender.await(plan(sender, name, request.baseOnly())));

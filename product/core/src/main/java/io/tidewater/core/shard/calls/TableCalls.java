@@ -191,7 +191,10 @@ public final class TableCalls {
     }
 
     public CompletableFuture<Reply> describe(Call.DescribeTable call) {
-        return describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()), Boolean.TRUE.equals(call.anyFiles()));
+        return describe(
+                new TabletRef(call.table(), null, 0),
+                Boolean.TRUE.equals(call.withMerges()),
+                Boolean.TRUE.equals(call.anyFiles()));
     }
 
     public CompletableFuture<Reply> alter(Call.AlterTable call) {
