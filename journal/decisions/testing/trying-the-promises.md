@@ -22,6 +22,7 @@ A *poisoned* build overwrites memory as soon as it is given back: a pass's read 
 | bench | Three poisoned nodes, the bad store, 1,101 tables and 1.6 million rows, with a wipe, a pause, a kill, and a backup and restore. Both restarts began with the warm-up. Iceberg read 811 snapshots. At least 176,000 lent frames, 3,000 pages and 500 read buffers were poisoned | passed |
 | repeats | Twelve HTTP streams on two tables of three tablets wrote 180 batches of text, with and without lists and maps: on 0.4, on mixed nodes, during the rise and after it. Batches were repeated at each stage, after a wipe of both nodes, and after a restore, both unchanged and with one character changed in the middle row | No changed batch was accepted, and no true repeat was called other rows. A stream's last batch was always told apart. Older ones got `commit_forgotten` as the [rule for repeats](../../../docs/guarantees.md#repeats) allows, after their shard had changed owner |
 | types | 21 types of column, with decimals of ten precisions, went through the path that copies batches straight to pages, from the log and from packs. Five tables of one shape differed in sort order, partitioning and tablets, and changed them. One gained a column whose name imitates the metadata's own JSON. Two were restored alone and written to | The Python client and PyIceberg read every value right, and each table kept its own id, spec and order |
+| after the fix | The mixed load on three nodes with TLS, built with [the fix](#what-broke). 25 faults, some at the same time: kills, wipes, pauses, cuts between nodes, a power cut, a bad bucket, splits and moves of logs. 13,405 operations, 5 restores | passed |
 
 ## The verdicts
 
