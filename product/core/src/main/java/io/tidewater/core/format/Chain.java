@@ -35,6 +35,11 @@ public record Chain(List<LogPlace> starts, List<LogPlace> stops) {
         return new Chain(Stream.concat(starts.stream(), Stream.of(start)).toList(), stops);
     }
 
+    /** Whether {@code accept-loss} made the log leap to this position, which therefore has a snapshot but never had an object. */
+    public boolean leapsTo(long position) {
+        return starts.contains(Segment.FIRST.at(position + 1));
+    }
+
     /** The folders of the segments that hold any position after this one, the last segment included. */
     public List<LogFolder> foldersAfter(long position, ShardId shard) {
         return Stream.concat(

@@ -110,18 +110,36 @@ class SpareEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N854: a repair's snapshot has no log object to show that the child was served",
-            withExceptions = MultipleFailuresError.class)
     void soDoesOneThatAcceptLossHasRepaired() {
-        TableName table = createInUpperChildOf("001");
-        Client.Writer writer = story.await(story.client.open(table, "earlier"));
-        story.await(writer.append(1));
-        ShardState child = story.cluster.auditors().history().manifestOf(table, 0);
-        long end = child.position();
-        assertThat(new LostLog(story.cluster).accept(child.shard(), end - 1, end, end))
-                .isTrue();
-        story.cluster.machines().forEach(Machine::kill);
+        TableName table = repairUpperChild();
+        story.cluster.machines().forEach(Machine::start);
+        assertTakesARowWithin(table, 10);
+        cut(1, Fate.FAILS);
+        story.cluster.ownerOf(table, 0).orElseThrow().kill();
+
+        assertTakesARowWithin(table, 30);
+    }
+
+    /** Nothing else would make an idle shard store a snapshot, however long it is served. */
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void soDoesOneThatHasBeenIdleSinceItsRepair(Fate fate) {
+        TableName table = repairUpperChild();
+        story.cluster.machines().forEach(Machine::start);
+        story.pass(10);
+        cut(1, fate);
+        story.cluster.ownerOf(table, 0).orElseThrow().kill();
+
+        assertTakesARowWithin(table, 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N854: a repair's snapshot has no log object to show that it still stands",
+            withExceptions = MultipleFailuresError.class)
+    void soDoesOneWhoseOwnerStoredNoSnapshotAfterItsRepair() {
+        TableName table = repairUpperChild();
+        story.when(request -> request.puts() && request.key().startsWith(Keys.snapshotsOf("001b")), Fate.FAILS);
         story.cluster.machines().forEach(Machine::start);
         assertTakesARowWithin(table, 10);
         cut(1, Fate.FAILS);
@@ -228,6 +246,19 @@ class SpareEvidenceTest {
         lost.forEach(story.cluster.store().direct()::put);
         story.pass(5);
         assertThat(story.await(story.newClient().scan(ORDERS, false))).isEqualTo(5);
+    }
+
+    /** Accepts the loss of the child's last log object, and leaves every node dead. */
+    private TableName repairUpperChild() {
+        TableName table = createInUpperChildOf("001");
+        Client.Writer writer = story.await(story.client.open(table, "earlier"));
+        story.await(writer.append(1));
+        ShardState child = story.cluster.auditors().history().manifestOf(table, 0);
+        long end = child.position();
+        assertThat(new LostLog(story.cluster).accept(child.shard(), end - 1, end, end))
+                .isTrue();
+        story.cluster.machines().forEach(Machine::kill);
+        return table;
     }
 
     private TableName createInUpperChildOf(String root) {

@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.lease.RowMemory;
@@ -151,8 +152,7 @@ public final class Packer {
         if (due) {
             formerFolders.trim(snapshotPosition);
         }
-        // Until a snapshot follows a move, a takeover needs both buckets.
-        if (!saving && shardState.foldersAfter(snapshotPosition).size() > 1) {
+        if (!saving && takeoverNeedsAnotherBucket()) {
             return pack();
         }
         if (hasRows
@@ -167,6 +167,17 @@ public final class Packer {
         }
         dueNanos += due ? interval : 0;
         return due && mayBeUntrimmed ? finishTrim() : Futures.done();
+    }
+
+    /**
+     * Whether a new snapshot would spare the next owner a second bucket. After a move it needs the log's former bucket. After {@code
+     * accept-loss} a split's child needs its parent's, because no log object shows that the repair's snapshot still stands.
+     */
+    private boolean takeoverNeedsAnotherBucket() {
+        ShardId shard = shardState.shard();
+        boolean isChild = !shard.name().equals(shard.rootName());
+        return shardState.foldersAfter(snapshotPosition).size() > 1
+                || (isChild && shardState.chain().leapsTo(snapshotPosition));
     }
 
     /**
