@@ -11,4 +11,6 @@ I first suspected the check for an ancestor that has gone further, but that one 
 **Why it stays.** The wait is on the safe side of a fence that protects acknowledged rows. Excusing a repair's snapshots would excuse those of a repair that a later restore undid, and I did not try it.
 It needs a split, an accepted loss, a bucket's outage and a change of owner, all before the next snapshot.
 
-**Test.** `SpareEvidenceTest.soDoesOneThatAcceptLossHasRepaired` is expected to fail. The same steps without the loss pass.
+**Narrowed in 0.5.** Seed 1011 showed that an idle child never stored that next snapshot, so the exposure had no end. The child's first owner [now stores one at once](../../decisions/testing/trying-fresh-seeds.md).
+
+**Tests.** `SpareEvidenceTest.soDoesOneThatAcceptLossHasRepaired` and `soDoesOneThatHasBeenIdleSinceItsRepair` failed before that, and now pass. `soDoesOneWhoseOwnerStoredNoSnapshotAfterItsRepair` shows what is left, and is expected to fail.
