@@ -27,6 +27,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Splitting shards](decisions/log/splits.md) How does a shard split under load?
 - [Stored records have types of their own](decisions/log/stored-types.md)
 - [A takeover has five phases, and the checks for a lost store lie behind one interface](decisions/log/takeover-phases.md)
+- [The flat log: fixed entries, and stream numbers that last for one object](decisions/log/the-flat-log.md)
 - [The upgrade to format 3 stops every node once, and claims every shard](decisions/log/upgrade-to-format-3.md)
 - [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md)
 - [When a log moves to another bucket](decisions/log/when-a-log-moves.md)
@@ -35,6 +36,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [A flood gets the time that other tables leave](decisions/shard/a-flood-gets-what-is-left.md)
 - [A limit on a namespace's rate that holds for the whole cluster](decisions/shard/a-limit-for-the-cluster.md)
+- [A window for a flood](decisions/shard/a-window-for-a-flood.md) Why did other tables wait for seconds in an overload on real nodes, when in the simulator they did not?
 - [Timers look only at tablets that have changed or fallen due](decisions/shard/agendas.md)
 - [Making a backlog cheap](decisions/shard/backlogs.md) (of an unreleased commit)
 - [Encoding a row once](decisions/shard/encoding-once.md) When is a row encoded?
@@ -47,6 +49,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One rule for repeats](decisions/shard/one-rule-for-repeats.md)
 - [One scheduler, by deadline](decisions/shard/one-scheduler.md) What goes first?
 - [Overload that ends](decisions/shard/overload.md) Why did a node that fell behind stay behind? (superseded in part)
+- [Shards pack in turns](decisions/shard/packing-in-turns.md) Why did twice the load cost 2.4 times as much, and why was one node so much busier than the others?
+- [Passes on the standby, or quicker draining](decisions/shard/passes-on-the-standby.md) Should a slow node lend its passes to its standby, or give up its shards?
 - [Queue order in a burst](decisions/shard/queue-order.md) Which table goes first? (superseded)
 - [Rows keep their order until they are published](decisions/shard/rows-keep-their-order.md) What must a tablet guarantee before tables can have keys?
 - [When rows become columns](decisions/shard/rows-to-columns.md) Can a burst copy pages? (superseded)
@@ -82,11 +86,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Membership and placement
 
-- [A node's capacity halves or doubles](decisions/control/a-capacity-that-flapped.md)
-- [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md)
+- [A node's capacity halves or doubles](decisions/control/a-capacity-that-flapped.md) (superseded)
+- [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md) (superseded)
+- [A kill in a burst is short of cores](decisions/control/a-kill-is-short-of-cores.md) Where does the time go between a node's death and the last receipt?
+- [A node earns its load: it warms up before it joins, and is ready only with its share](decisions/control/a-node-earns-its-load.md) Why did a rolling restart stall writes?
+- [A quicker cold restart: fewer round trips, peers first, and no referees](decisions/control/a-quicker-cold-restart.md) Why did a restart of every node stop writes for half a minute, and what is left of that?
 - [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
 - [Others' word for a death, a measured capacity, and a stricter test of room](decisions/control/frozen-starved-and-full-nodes.md)
-- [Telling a full node from a broken one](decisions/control/full-or-broken.md)
+- [Telling a full node from a broken one](decisions/control/full-or-broken.md) (superseded)
 - [Telling a slow node from a slow cluster, a slow bucket and a busy node](decisions/control/judging-by-waits.md)
 - [12, 24 and 300 small nodes in trouble, on one machine](decisions/control/many-small-nodes-in-trouble.md)
 - [Membership at 300 nodes](decisions/control/membership-at-scale.md) Can 300 nodes all ping each other? (superseded)
@@ -107,9 +114,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [What kept a slow node from being relieved](decisions/control/what-kept-a-slow-node-from-relief.md)
 - [What separate machines had not yet shown](decisions/control/what-separate-machines-had-not-shown.md)
 - [What a starved or flooded cluster spends its time on](decisions/control/when-every-node-is-starved.md)
+- [Asking a node why it is slow](decisions/control/why-a-node-is-slow.md) How can the placer drain a slow node within a second, and still never drain one that is merely full?
 
 ### Object stores
 
+- [A cheaper request, and why files waited](decisions/store/a-cheaper-request.md) What does a checkpoint's storing cost, and what sets the time from its file to its receipt?
 - [The blob service](decisions/store/blob-service.md) How does the stand-in for S3 keep up? (superseded in part)
 - [What a node may send to a slow or silent bucket](decisions/store/bounds-for-each-bucket.md)
 - [Hedging and throttling](decisions/store/hedging-and-throttling.md) How are slow and throttled requests handled? (superseded in part)
@@ -121,11 +130,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Rows, Parquet and Iceberg
 
 - [Every commit is checked before it is published](decisions/lake/checking-commits.md) What keeps a defect in a writer of manifests from losing rows?
+- [A commit is filled in from its parent's file](decisions/lake/commits-from-templates.md) How does a commit make Iceberg's three files cheaply, with still only one writer?
 - [Compaction copies large row groups](decisions/lake/copying-row-groups.md)
 - [Filters on the fields of structs](decisions/lake/filters-on-fields.md) How is a user erased by `user.id`?
 - [Commits built in memory](decisions/lake/iceberg-commits.md) Why are commits built in memory?
 - [Large scans against Iceberg's own reader](decisions/lake/large-scans.md) Is a scan as quick as Iceberg's reader? (superseded in part)
+- [A burst on old tables](decisions/lake/old-tables.md) What does a checkpoint cost once its table has a month of history?
 - [Writing and reading Parquet pages ourselves](decisions/lake/parquet-writer.md) Why our own Parquet writer?
+- [Primary keys are resolved when a version is made, into position deletes](decisions/lake/primary-keys.md)
 - [The row encoding, and reading Arrow without Arrow's vectors](decisions/lake/row-encoding.md) Why a native row encoding?
 - [Scans that wait, park and move](decisions/lake/scans-that-wait.md) How do scans share threads and memory?
 
@@ -146,6 +158,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Clients
 
 - [A job has one connection, and nodes relay its appends](decisions/clients/a-job-has-one-connection.md)
+- [A receipt tells what its checkpoint took](decisions/clients/a-receipt-tells-its-work.md)
 - [The node parses a schema that Python is given as text](decisions/clients/a-schema-as-text.md)
 - [A writer keeps a spare connection](decisions/clients/a-spare-connection.md)
 - [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
@@ -167,6 +180,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One connection, with a reply for each call](decisions/clients/one-connection.md)
 - [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
 - [Only settling a lost batch lets a job exit with 0](decisions/clients/only-settling-excuses-a-loss.md)
+- [Python sends the small batches that were queued together as one](decisions/clients/python-joins-what-is-queued.md)
 - [A checkpoint, seal or scan waits for its own client's batches](decisions/clients/reads-wait-for-own-batches.md)
 - [Spark and Flink share one writer, and small tasks carry their rows to the commit](decisions/clients/spark-and-flink.md)
 - [Spark's `once` skips a write only on evidence](decisions/clients/spark-once-needs-evidence.md)
@@ -199,6 +213,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Seeing a table's size and rate, and naming the busiest, among a million tables](decisions/server/seeing-tables.md)
 - [Setting a rule to the value that it has counts as a change](decisions/server/setting-a-rule-always-counts.md)
 - [The quota of a tablet's state falls gradually](decisions/server/the-quota-falls-gradually.md)
+- [A job's upgrade is answered before the HTTP server sees it](decisions/server/upgrading-at-the-door.md)
 
 ### Backups, restores and lost objects
 
@@ -217,16 +232,20 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Speed
 
 - [Why one node's gains vanished on three](decisions/speed/a-burst-on-three-nodes.md)
+- [A stream's digest hashes each column's texts as one](decisions/speed/a-cheaper-digest.md)
 - [Two costs of the harness in a burst](decisions/speed/a-cheaper-harness.md)
 - [A pass is a fifth cheaper, and commits run in rounds](decisions/speed/a-cheaper-pass.md)
 - [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
 - [One tablet at 600,000 rows a second](decisions/speed/a-hot-tablet.md)
+- [A relay writes rows straight from the bytes that it read, and a flush needs no frame of its own](decisions/speed/a-lean-relay.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
+- [A pass reads, encodes and uploads in memory that is used again](decisions/speed/a-pass-makes-no-garbage.md)
 - [The append's way from the socket to the log](decisions/speed/append-path.md) (of an unreleased commit)
 - [The append path with relays and standbys: fewer objects, and one node's highest rate](decisions/speed/appends-on-the-segmented-log.md)
 - [The baseline](decisions/speed/baseline.md) What did the first working version do? (superseded)
 - [What a burst spent its cores on, besides merging](decisions/speed/burst-overheads.md) What did a burst spend besides merging? (superseded in part)
 - [A burst on a cold JVM](decisions/speed/cold-jvm.md) What does uncompiled code cost? (superseded in part)
+- [A checkpoint's code is optimized during the warm-up, and not in the first burst](decisions/speed/compilers-in-a-burst.md)
 - [A node's code is optimized before its first burst: less inlining, and a better training run](decisions/speed/compiling-a-node.md)
 - [Who gets the cores in a burst: handshakes first, passes on every core, and the compiler last](decisions/speed/cores-in-a-burst.md)
 - [What a row costs once it is logged](decisions/speed/cost-of-a-row.md) (of an unreleased commit)
@@ -235,7 +254,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Fewer writes to sockets: how long an acknowledgement is held, and paced polling](decisions/speed/fewer-socket-writes.md)
 - [What the finished code measures against each aim](decisions/speed/figures-of-0.3.md)
 - [The figures that release 0.4 published](decisions/speed/figures-of-0.4.md)
-- [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s?
+- [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s? (superseded in part)
 - [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
 - [The optimizing compiler stays at nice 10: under SCHED_IDLE it stops the whole node](decisions/speed/idle-compiler.md)
@@ -251,9 +270,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A checkpoint's pass leaves pages raw while cores are scarce](decisions/speed/the-copying-pass.md)
 - [The harness took two seconds of a burst that reads](decisions/speed/the-harness-in-a-burst-that-reads.md)
 - [The ported speed work, together](decisions/speed/the-ports-together.md) What did the pieces taken from 6928d7d3 gain in a whole cluster, beside format 3's fixes?
+- [The whole job: where its time goes, and the tables of several tablets](decisions/speed/the-whole-job.md) A job opens a transaction, checkpoints, reads its new rows and commits. Why does that take twice as long as its checkpoint?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
 - [Between bursts a node pays for waking: an account of three nodes, and five changes](decisions/speed/waking-less-often.md)
 - [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
+- [Large passes copy too, but merging ahead and putting work off were not adopted](decisions/speed/what-a-burst-still-waits-for.md)
 - [Where a kill in a burst costs time: the heirs' socket loops](decisions/speed/where-a-kill-costs-time.md)
 - [Where a burst's time goes](decisions/speed/where-the-time-goes.md) Which phase, and which node, makes the slowest checkpoints slow?
 
@@ -295,6 +316,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The soak as deployed](decisions/testing/soak-as-deployed.md) (of an unreleased commit)
 - [Reading the code against the specifications](decisions/testing/spec-review.md) Does the code follow the specifications?
 - [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
+- [The last known losses: each guess became a proof, the user's word, or a refusal](decisions/testing/the-last-known-losses.md)
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
 - [Trying column changes, filters on fields and allow-null](decisions/testing/trying-columns.md)
@@ -303,6 +325,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Trying late copies, exits and rights](decisions/testing/trying-late-copies-and-rights.md)
 - [Trying loads and values](decisions/testing/trying-loads.md) Does exit 0 mean that every row is stored with its values?
 - [Trying backups, restores, new endpoints and upgrades](decisions/testing/trying-restores.md)
+- [Trying the new refusals, and checking the tests that changed with them](decisions/testing/trying-the-new-refusals.md)
+- [Trying the promises on level 5](decisions/testing/trying-the-promises.md) Do the promises still hold, now that the log is flat, buffers are used again and commits are filled in from templates?
 - [Verdicts on the tests that were loosened before 0.4](decisions/testing/verdicts-on-loosened-tests.md)
 
 ## Bugs
@@ -444,7 +468,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K132: a shard was handed to a node that had not read its log](bugs/control/k132-handed-to-an-unready-node.md)
 - [K138: the wrong side of a cut kept its shards](bugs/control/k138-the-wrong-side-of-a-cut.md)
 - [K144: a trial's zeros stayed in a table's folder](bugs/control/k144-a-trial-was-left-behind.md)
-- [K184: a slow node that is offered over half its capacity keeps its shards (open)](bugs/control/k184-a-slow-node-in-a-busy-cluster.md)
+- [K184: a slow node that is offered over half its capacity keeps its shards](bugs/control/k184-a-slow-node-in-a-busy-cluster.md)
 - [A node that could send nothing took the sound node out with it](bugs/control/mute-peer-outvotes-a-sound-node.md)
 - [N1: Two clusters became one when a node of one took an address of the other](bugs/control/n1-stranger-at-a-reused-address.md)
 - [N2: A node on a copy of the bucket joined the live cluster](bugs/control/n2-copy-joins-the-original.md)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import duckdb
 import pytest
+from conftest import known
 
 import tidewater
 from tidewater import ErrorCode, JobOutput, TidewaterError
@@ -142,6 +143,13 @@ def test_a_run_cannot_commit_past_rows_that_it_has_not_read(
         job.new_rows(line["a"])
     line.run()
     assert line.outputs() == [[1], []]
+
+
+@known("any append after to_duckdb counts as the use of its rows")
+def test_a_run_cannot_commit_past_a_failed_query_by_appending_something_else(line: Pipeline) -> None:
+    with pytest.raises(TidewaterError, match="mark_read"), line.open() as job:
+        fail_in_duckdb(job.new_rows(line["a"]))
+        job.append(line["x"], [{"id": 7}])
 
 
 def test_a_count_with_another_filter_needs_a_mark_which_may_come_first(line: Pipeline) -> None:

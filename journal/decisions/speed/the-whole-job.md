@@ -2,7 +2,7 @@
 
 *A job opens a transaction, checkpoints, reads its new rows and commits. Why does that take twice as long as its checkpoint?*
 
-**Neither target is met.** A lone job is 13 to 17% quicker, and a lone checkpoint of four tablets 6 to 16%. The one full-size run since then shows no gain.
+**Neither target is met.** A lone checkpoint of four tablets is 6 to 16% quicker. A lone job was 13 to 17% quicker, but that change broke a promise and was withdrawn. The one full-size run since then shows no gain.
 
 | `whole-job --deployed`, three nodes of 4 cores, single runs | before | after, while the host withheld 2 to 4 cores | target |
 | --- | --- | --- | --- |
@@ -10,7 +10,7 @@
 | the hot table's job | 5,472 | 5,767 | |
 | node CPU for a job, ms | 12 | 12.5 | |
 
-The later run is of the first burst alone. It has the early version, the scan without a log write and the warm-up, and other work on passes and commits. `many-tables` was not worked on: its tables have one tablet, so it waits for cheaper passes and commits.
+The later run is of the first burst alone. It has the early version, the scan without a log write (since withdrawn) and the warm-up, and other work on passes and commits. `many-tables` was not worked on: its tables have one tablet, so it waits for cheaper passes and commits.
 
 ## Method
 
@@ -39,7 +39,7 @@ The two columns differ in their nodes, so they do not measure a gain. They show 
 A read costs the nodes about 2 ms, nearly all for its bytes. A burst's passes leave pages uncompressed, and the reply is copied five times and encrypted up to twice.
 At 12 ms a job, 2,000 jobs need 2.6 s of the nine cores that appends leave. The target needs about 5 ms. The load generator, which plays all the jobs, used 8.6 cores in the full-size run, and may be part of that wait.
 
-A lone job waits for the store instead. It made five trips, one after another: a log write to open, the uploads, the version's log write, a log write before the scan, and the commit's. Four is the floor.
+A lone job waits for the store instead. It makes five trips, one after another: a log write to open, the uploads, the version's log write, a log write before the scan, and the commit's. We took four for the floor, but the write before the scan proved necessary.
 
 ## What each change gained
 
@@ -54,8 +54,8 @@ A lone job waits for the store instead. It made five trips, one after another: a
 | `job()` opens and checkpoints side by side | Not timed. It saves one log write, and the bench uses transactions |
 
 **The scan.** Rule R6 makes an owner write to its log before it answers a read, in case it has been deposed. But a receipt's rows never change, and a deposed owner reads the same ones.
-So we let a write within the last second suffice, and the checkpoint has just made one. A stale owner could refuse wrongly, so any refusal is tried again with the proof.
-What is lost is that a just-deposed owner may serve a receipt of a table which its successor has dropped within that second.
+So we let a write within the last second suffice, and the checkpoint has just made one. A stale owner could refuse wrongly, so any refusal was tried again with the proof.
+We thought that the only price was that a just-deposed owner might serve a receipt of a table which its successor had dropped within that second.
 That is a lease, and it broke the promise `LostClaimCommitsNothing`, so it was [taken out again](../testing/trying-the-promises.md#what-broke). Commit 37e9d319c has it. The figures above that are marked "after" or "later" still include its gain.
 
 **The early version.** A tablet away from the home went through five trips: its upload, its merge's log write, its mark, the metadata, and the version's log write. The metadata now goes up beside the first three.

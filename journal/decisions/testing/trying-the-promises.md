@@ -26,7 +26,7 @@ A *poisoned* build overwrites memory as soon as it is given back: a pass's read 
 
 ## The verdicts
 
-The counts are of cases that the judge checked in the first three runs. The brief's five promises are the first five sections of the guarantees.
+The counts are of cases that the judge checked in the first three runs.
 
 | promise | verdict | evidence |
 | --- | --- | --- |

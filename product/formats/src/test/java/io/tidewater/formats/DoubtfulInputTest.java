@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An input that can be read in two ways is refused with the flag that settles it, and is read rightly under that flag. */
 class DoubtfulInputTest {
@@ -135,6 +136,13 @@ class DoubtfulInputTest {
             assertThat(read(CSV, text + "3," + proof + "\n", NOTES, PLAIN, Reading.PLAIN))
                     .startsWith(asText);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a label before an escaped tab passes for a drive", withExceptions = AssertionError.class)
+    void aLabelBeforeAnEscapedTabDoesNotShowThatBackslashesAreText() {
+        assertThatThrownBy(() -> read(CSV, "id,note\n1,a\\nb\n2,Q:\\twhy\n", NOTES, PLAIN, Reading.PLAIN))
+                .hasMessageContaining("--quoting");
     }
 
     @Test
