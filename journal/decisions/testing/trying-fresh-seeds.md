@@ -8,11 +8,11 @@ a scenario might no longer reach the fault that it was written for. An independe
 | seeds | code | failed |
 | --- | --- | --- |
 | 1,000 from 2000001 | before the fix below | 0 |
-| 1,250 from 3000001 | with it | 0 |
+| 1,750 from 3000001 | with it | 0 |
 | 1 to 1,000, as `SeedsTest` | with it | 0, and every rare branch came up |
 | 1011 | before, and with it | stalled before, and passes with it |
 
-This is a small sample. The long runs of 0.4 found about one failure in 5,000 to 25,000 seeds, which 2,250 fresh seeds would probably miss.
+This is a small sample. The last two long runs of 0.4 found one failure in 5,000 seeds and one in 25,000. Faults that rare are ones that 2,750 fresh seeds would probably miss.
 
 ## Seed 1011
 
@@ -22,6 +22,7 @@ An idle shard stores one only after 32 log objects, or if it finds an unfinished
 
 **Fix.** The owner of a child whose snapshot is a repair's stores a new one at once, as it already does after its log has moved to another bucket. A snapshot is safe at any time, and the checks of a takeover are unchanged.
 Three cases of `SpareEvidenceTest` failed before, and pass now. One of them was the expected failure. The fix shifts the seed's history, so those cases are the proof, and the seed is not.
+Four acceptance cases of splits and lost objects, in `test_accept_loss.py` and `test_witnesses.py`, passed with it on real processes.
 
 **Not built.** `accept-loss` could store a log object at its snapshot's position, which would close the rest of the gap. But a paused repair could store both after a restore had undone it, and the child would then
 pass over a parent that serves again. That needs more thought than the time allowed. So the known issue stays, for a bucket that goes down before the first owner's snapshot, with a new test that is expected to fail.
