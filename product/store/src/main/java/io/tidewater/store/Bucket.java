@@ -1,5 +1,6 @@
 package io.tidewater.store;
 
+import io.tidewater.api.bytes.Body;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

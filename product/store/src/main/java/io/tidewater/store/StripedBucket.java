@@ -1,5 +1,6 @@
 package io.tidewater.store;
 
+import io.tidewater.api.bytes.Body;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;

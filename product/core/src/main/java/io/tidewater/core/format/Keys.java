@@ -30,6 +30,9 @@ public final class Keys {
     public static final String TRASH = "trash/";
     public static final String DROPPED = "dropped/";
 
+    /** What a pack's key ends with. */
+    public static final String PACK = "rows.pack";
+
     /** Nodes of formats 1 and 2 keep theirs one folder up, and would delete any there that they could not read. */
     private static final String CURRENT_HEARTBEATS = "v3/";
 

@@ -1,12 +1,12 @@
 package io.tidewater.core.port;
 
+import io.tidewater.api.bytes.Body;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
-import io.tidewater.store.Body;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.api.bytes.Body;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
@@ -22,7 +23,6 @@ import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.FlatBatches;
 import io.tidewater.lake.parquet.GroupPart;
 import io.tidewater.lake.parquet.PageBlocks;
-import io.tidewater.store.Body;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package io.tidewater.lake.object;
 
+import io.tidewater.api.bytes.Body;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.format.Checksums;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.store.Body;
 import java.util.HexFormat;
 
 /**

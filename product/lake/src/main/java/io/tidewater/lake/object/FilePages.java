@@ -1,6 +1,6 @@
 package io.tidewater.lake.object;
 
-import io.tidewater.store.Body;
+import io.tidewater.api.bytes.Body;
 import java.io.OutputStream;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.tidewater.lake.object;
 
+import io.tidewater.api.bytes.Body;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.store.Body;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -3,8 +3,8 @@ package io.tidewater.lake.object;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.tidewater.api.bytes.Body;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.store.Body;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

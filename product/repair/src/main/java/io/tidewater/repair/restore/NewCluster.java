@@ -107,7 +107,7 @@ final class NewCluster {
     }
 
     static String packKey(ShardId shard, String contents) {
-        return prefixFor(Keys.uploadsOf(shard, EPOCH), contents) + "rows.pack";
+        return prefixFor(Keys.uploadsOf(shard, EPOCH), contents) + Keys.PACK;
     }
 
     boolean has(String key) {

@@ -16,7 +16,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.tidewater.store.Body;
+import io.tidewater.api.bytes.Body;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;

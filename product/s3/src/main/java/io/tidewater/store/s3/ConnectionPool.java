@@ -3,7 +3,7 @@ package io.tidewater.store.s3;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
-import io.tidewater.store.Body;
+import io.tidewater.api.bytes.Body;
 import io.tidewater.store.s3.Connection.Exchange;
 import java.net.InetAddress;
 import java.time.Duration;

@@ -9,7 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.tidewater.store.Body;
+import io.tidewater.api.bytes.Body;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.StoreTime;
 import io.tidewater.store.ThrottledException;

@@ -3,7 +3,7 @@ package io.tidewater.store.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.store.Body;
+import io.tidewater.api.bytes.Body;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.Transfer;
 import java.io.IOException;

@@ -14,7 +14,6 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.context.Uploads;
 import io.tidewater.core.shard.deletion.Prefixes.Garbage;
-import io.tidewater.core.shard.pack.PackWriter;
 import io.tidewater.store.Buckets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -188,7 +187,7 @@ final class LateUploadSweeper {
                             .collect(Collectors.toSet());
                     return trash.fileAgain(listed.stream()
                             .flatMap(List::stream)
-                            .filter(key -> key.endsWith(PackWriter.NAME) && !used.contains(key) && isSettled(key))
+                            .filter(key -> key.endsWith(Keys.PACK) && !used.contains(key) && isSettled(key))
                             .distinct()
                             .toList());
                 })

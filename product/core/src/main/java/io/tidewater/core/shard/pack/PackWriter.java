@@ -1,6 +1,7 @@
 package io.tidewater.core.shard.pack;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.memory.DecodingMemory;
@@ -17,9 +18,6 @@ import java.util.function.Function;
 
 /** Takes rows all the way into a pack that the log names. */
 public final class PackWriter {
-    /** What a pack's key ends with. */
-    public static final String NAME = "rows.pack";
-
     /** A pack that is in the store, and in the cache if there was room. */
     public record Stored(String key, long upload, int sizeBytes, List<LogRecord.PackEntry> entries) {}
 
@@ -35,7 +33,7 @@ public final class PackWriter {
         Environment env = context.env();
         BlockCodec codec = env.lake().blocks();
         return context.uploads().withUploadId(uploadId -> {
-            String key = uploadId.keyPrefix() + NAME;
+            String key = uploadId.keyPrefix() + Keys.PACK;
             Executor slices = pool.slices(due);
             CompletableFuture<Void> over = Futures.pending();
             Function<PackBuilder.Built, CompletableFuture<Stored>> store = pack -> {

@@ -1,4 +1,4 @@
-package io.tidewater.store;
+package io.tidewater.api.bytes;
 
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
