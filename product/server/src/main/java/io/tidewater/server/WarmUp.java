@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class WarmUp implements AutoCloseable {
 
     private final Path directory;
     private final boolean tls;
-    private final AtomicBoolean cancelled = new AtomicBoolean();
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
     private volatile boolean done;
     private volatile @Nullable Thread earlyPractice;
 
@@ -115,15 +116,15 @@ final class WarmUp implements AutoCloseable {
                 }
                 if (!done) {
                     boolean restarted = hasManyTablets(node);
-                    for (int calm = 0; !cancelled.get() && calm < (restarted ? CALM_LOOKS : 1); ) {
+                    for (int calm = 0; !closed.isDone() && calm < (restarted ? CALM_LOOKS : 1); ) {
                         Thread.sleep(BETWEEN_LOOKS_WHILE_SERVING);
                         calm = node.isCatchingUp() || !hasManyTablets(node) ? 0 : calm + 1;
                     }
-                    if (cancelled.get()) {
+                    if (closed.isDone()) {
                         return;
                     }
                     LOG.info("Warming up, on a scratch cluster in memory");
-                    if (!practise(cancelled::get, restarted ? REST_AFTER_A_RESTART : Duration.ZERO)) {
+                    if (!practise(closed::isDone, restarted ? REST_AFTER_A_RESTART : Duration.ZERO)) {
                         return;
                     }
                     HeapPages.touch();
@@ -140,8 +141,11 @@ final class WarmUp implements AutoCloseable {
     }
 
     /** Load alone is no reason here, since a node that already carries it is compiling its code on it. */
-    private static boolean hasManyTablets(Node node) {
-        List<NodeStatus.ShardStatus> shards = node.handle(new Call.GetStatus()).join() instanceof Reply.Status status
+    private boolean hasManyTablets(Node node) {
+        // A node that has closed never answers.
+        Object answer = CompletableFuture.anyOf(node.handle(new Call.GetStatus()), closed)
+                .join();
+        List<NodeStatus.ShardStatus> shards = answer instanceof Reply.Status status
                 ? status.nodes().stream()
                         .flatMap(each -> each.shards().stream())
                         .toList()
@@ -182,6 +186,6 @@ final class WarmUp implements AutoCloseable {
 
     @Override
     public void close() {
-        cancelled.set(true);
+        closed.complete(true);
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.core.format.SavedStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,13 +39,14 @@ class WarmUpTest {
         List<SavedStatus> unchanging = List.of(ShardOwnersTest.node("b", 1, 1000, 1, "000"));
         var minutes = new AtomicInteger();
         var owners = ShardOwnersTest.watch(() -> unchanging, () -> minutes.getAndIncrement() * 60_000_000_000L);
+        Set<Thread> ofOtherTests = Thread.getAllStackTraces().keySet();
 
         try (var warmUp = new WarmUp(dir, false)) {
             assertThat(warmUp.beforeJoining("a", owners)).isFalse();
         }
 
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            if (thread.getName().equals("warm-up")) {
+            if (thread.getName().equals("warm-up") && !ofOtherTests.contains(thread)) {
                 thread.join();
             }
         }
