@@ -269,6 +269,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
 - [A checkpoint's pass leaves pages raw while cores are scarce](decisions/speed/the-copying-pass.md)
 - [The harness took two seconds of a burst that reads](decisions/speed/the-harness-in-a-burst-that-reads.md)
+- [The main job, run by run, while its paths were made cheaper](decisions/speed/the-main-job-run-by-run.md)
 - [The ported speed work, together](decisions/speed/the-ports-together.md) What did the pieces taken from 6928d7d3 gain in a whole cluster, beside format 3's fixes?
 - [The whole job: where its time goes, and the tables of several tablets](decisions/speed/the-whole-job.md) A job opens a transaction, checkpoints, reads its new rows and commits. Why does that take twice as long as its checkpoint?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)

@@ -1,0 +1,75 @@
+# The main job, run by run, while its paths were made cheaper
+
+## The problem
+
+Passes, commits, uploads, connections, the log, restarts and placement were changed at the same time. Each change was judged by its own thread's CPU on a shared machine, and its entry gives that gain.
+Only a full-size run on a quiet machine can show the sum. This entry keeps those runs, the bad ones too, and says what they leave to do.
+
+All are `--deployed`, on 32-core AMD EPYC virtual machines, with each workload's own seed. Every run that ended passed its row checks. Times are in ms.
+*Crowded* means that the host withheld one to four cores on average. Runs in different columns were on different machines, unless they are said to alternate.
+
+## The sum
+
+`dense`, alternately on one quiet machine. Before is 1df8f3aa, and after is a58c1aa63.
+
+| measure | before | after |
+| --- | --- | --- |
+| checkpoint p99 | 1,732; 1,479; 1,506 | 1,147; 1,196; 1,377 |
+| checkpoint p50 | 1,155; 1,047; 1,135 | 952; 876; 936 |
+| the hot table's checkpoint | 1,497; 1,238; 1,209 | 1,105; 1,236; 1,692 |
+| CPU for a checkpoint | 7.3; 5.4; 6.6 | 4.7; 5.4; 5.3 |
+| cores before the burst | 3.01; 3.17; 2.77 | 2.36; 2.59; 2.42 |
+| append p50 | 200; 198; 197 | 195; 195; 194 |
+| append p99 | 344; 337; 337 | 334; 341; 359 |
+| the slowest append | 556; 532; 542 | 739; 618; 920 |
+| `small-batches --rate 2`, rows a second, once | 334,000 | 414,000 |
+
+The p99 fell by a fifth, and so did the steady CPU. The hot table gained nothing that shows. **The slowest append got slower in all three pairs,** and we have not looked for the reason. More passes now run at once, which may be it.
+
+## Single runs on the way
+
+| workload and measure | before | after the first changes | after most | after nearly all |
+| --- | --- | --- | --- | --- |
+| `dense`: p99 | 1,824 | 1,312 | 2,363 and 2,562, crowded | above |
+| `many-tables`: p99 | 2,886 | | | 2,214 |
+| `whole-job`: p99 until committed | 3,195 | | 3,523 and 4,588, crowded | 2,900 |
+| `twice`: p99; append p99; cores | 5,358; 2,265; 6.5, and 3,779; 1,246; 6.6 | | 2,783; 634; 5.4, crowded | |
+| `roll`: slow seconds; worst burst; calm burst | 18; 6,562; 1,496 | 0; 1,880; 1,020, shortened | | 0; 2,066; 1,254 |
+| `dense-kill`: p99; gap | 2,716; 2,716, and 2,822; 2,804 | | 2,263; 1,679 | |
+| `slow-node`: p99; gap | 4,833; 4,529 | | 4,350; 5,028, crowded | 2,378; 2,450 |
+| `cold-restart`: gap beyond the outage | 23,400 and 21,900 | 16,600, shortened | 24,800 and 29,800, shortened and crowded | 20,500 |
+| `small-batches --rate 2` | | | | 346,000 |
+
+The three later runs of `whole-job` included a scan that skipped the proof of ownership. It was withdrawn as unsafe, so today's figure may be up to 70 ms worse.
+One run of `one-node` did not end within the 500 s that it was given, and left no report.
+
+Before any of this, `dense-kill` had taken 5,861, 3,162 and 3,994 on a noisy host, alternating with 0.4's 3,688, 4,297 and 2,671. In that sitting `dense` took 1,578, 1,480 and 1,530, against 0.4's 1,904, 1,488 and 1,687.
+On a crowded host, `quiet-burst` had a p99 of 1,704, and `burst-then-read` one of 2,802 until read.
+
+## Where the CPU goes now
+
+A burst, in µs for each checkpoint, by thread. The first column is from `dense` after the first changes. The second is from repeated bursts on warm nodes, later.
+
+| threads | `dense` | repeated bursts |
+| --- | --- | --- |
+| workers | 1,972 | 1,249 |
+| handshakes | 838 | 669 |
+| socket loops | 758 | 454 |
+| uploads and log requests | 769 | 635 |
+| collector | 712 | not among the ten largest |
+| the loop | 379 | 294 |
+| compilers | 282 | 125 |
+| commits | 164 | 314 |
+
+Between bursts the socket loops still take 0.83 to 0.94 cores, against 0.97 before. Log requests take 0.32, the loop 0.30, and workers 0.2 to 0.5.
+
+## What the runs say to do next
+
+- **The collector meets the burst.** In `dense` the heap lies at the threshold for marking. Two nodes of three began a cycle three or four times within 3 s, each at a very large allocation, with pauses of 25 to 75 ms. Rows off the heap would end that. In `small-batches` the collector takes 0.9 to 1.3 of four cores.
+- **The socket loops are the largest steady line,** at over a third. They have hardly moved.
+- **A cold restart is still far off.** Nodes are up after 5 to 7 s, and then use all their cores for 15 s. In one crowded run, half of the waiting appends were acknowledged 15 s after the start, and the last hundredth after 30 s.
+- **A kill is CPU.** The dead node's shards are served again within 0.6 s, and both survivors are then full for 3 s.
+
+## A wrong guess
+
+Averages over seven seconds showed the nodes half idle for the first 15 s of a cold restart, and we took that for a wait. The bench has no sample for some of those seconds, and our average counted them as zero. Second by second the nodes are full.
