@@ -5,7 +5,7 @@
 Passes, commits, uploads, connections, the log, restarts and placement were changed at the same time. Each change was judged by its own thread's CPU on a shared machine, and its entry gives that gain.
 Only a full-size run on a quiet machine can show the sum. This entry keeps those runs, the bad ones too, and says what they leave to do.
 
-All are `--deployed`, on 32-core AMD EPYC virtual machines, with each workload's own seed. Every run that ended passed its row checks. Times are in ms.
+All are `--deployed`, on 32-core AMD EPYC virtual machines, with each workload's own seed unless a fresh one is named. Every run that ended passed its row checks. Times are in ms.
 *Crowded* means that the host withheld one to four cores on average. Runs in different columns were on different machines, unless they are said to alternate.
 
 ## The sum
@@ -45,6 +45,20 @@ One run of `one-node` did not end within the 500 s that it was given, and left n
 
 Before any of this, `dense-kill` had taken 5,861, 3,162 and 3,994 on a noisy host, alternating with 0.4's 3,688, 4,297 and 2,671. In that sitting `dense` took 1,578, 1,480 and 1,530, against 0.4's 1,904, 1,488 and 1,687.
 On a crowded host, `quiet-burst` had a p99 of 1,704, and `burst-then-read` one of 2,802 until read.
+
+## With fresh seeds
+
+These ran last, at c775c5f52, on one quiet machine.
+
+| workload | checkpoint p99 | append p99 | longest gap | cores before the burst |
+| --- | --- | --- | --- | --- |
+| `dense` | 1,199 | 337 | 558 | 2.55 |
+| `dense`, marking at 72% of the heap and not 60%, twice | 1,285; 1,298 | 345; 362 | 640; 496 | 2.69; 2.48 |
+| `dense-kill` | 2,193 | 1,071 | 2,204 | 2.87 |
+| `slow-node` | 1,755 | 646 | 1,844 | 2.58 |
+| `twice` | 3,541 | 1,218 | 2,292 | 5.46 |
+
+Marking later gained nothing and cost 650 MB, so the threshold stays. In `twice` the cache's threads take 0.4 to 0.5 cores, ten times as much as in `dense`, and we do not know why.
 
 ## Where the CPU goes now
 
