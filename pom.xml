@@ -15,7 +15,7 @@
     <module>product/client</module>
     <module>product/formats</module>
     <module>product/store</module>
-    <module>product/s3</module>
+    <module>product/cloud</module>
     <module>product/core</module>
     <module>product/lake</module>
     <module>product/repair</module>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-s3</artifactId>
+      <artifactId>tidewater-cloud</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -26,7 +26,7 @@ class LayersTest {
             client                 | protocol parquet
             formats                | api
             store                  | api
-            s3                     | store
+            cloud                  | store
 
             core.format            | store
             core.port              | api
@@ -63,8 +63,8 @@ class LayersTest {
 
             lake                   | core.rows parquet
             repair                 | lake core.pack core.control.buckets
-            server                 | core.node core.scan lake formats client s3
-            blob                   | s3
+            server                 | core.node core.scan lake formats client cloud
+            blob                   | cloud
             cluster                | server blob
             bench                  | cluster
             cli                    | bench repair

@@ -59,7 +59,7 @@ import io.tidewater.server.threads.NodeThreads;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -128,7 +128,7 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private static Storage openStore(ServerSettings settings, Deque<AutoCloseable> opened) {
-        S3Store s3 = S3Store.open(
+        CloudStore s3 = CloudStore.open(
                 settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
         opened.push(s3);
         Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)

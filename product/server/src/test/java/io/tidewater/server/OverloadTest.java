@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.Tidewater;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -153,7 +153,7 @@ class OverloadTest {
                         quoted(
                                 "{'table': 'big.damaged', 'columns': 'id long, url string', 'partition_by': ['bucket(100, id)']}"))
                 .ok();
-        try (var store = S3Store.open(cluster.store, cluster.endpoint());
+        try (var store = CloudStore.open(cluster.store, cluster.endpoint());
                 var client = Tidewater.connect(http.address())) {
             http.append("big.damaged", "s", 0, 100_000);
             client.checkpoint("big.damaged");

@@ -2,7 +2,7 @@ package io.tidewater.bench;
 
 import io.tidewater.bench.load.Part;
 import io.tidewater.bench.workload.WorkloadFile;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,7 +36,7 @@ public record BenchOptions(
         @Nullable String url,
         @Nullable String token,
         @Nullable Path caFile,
-        Function<String, S3Store> stores,
+        Function<String, CloudStore> stores,
         int port,
         int nodeCores,
         Map<String, String> nodeSettings,
@@ -75,7 +75,7 @@ public record BenchOptions(
         private @Nullable String url;
         private @Nullable String token;
         private @Nullable Path caFile;
-        private Function<String, S3Store> stores = bucket -> S3Store.open(bucket, null);
+        private Function<String, CloudStore> stores = bucket -> CloudStore.open(bucket, null);
         private int port;
         private int nodeCores = DEFAULT_NODE_CORES;
         private Map<String, String> nodeSettings = Map.of();
@@ -130,7 +130,7 @@ public record BenchOptions(
             return this;
         }
 
-        public Builder stores(Function<String, S3Store> stores) {
+        public Builder stores(Function<String, CloudStore> stores) {
             this.stores = stores;
             return this;
         }

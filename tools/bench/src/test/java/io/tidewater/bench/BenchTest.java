@@ -11,7 +11,7 @@ import io.tidewater.bench.report.Report;
 import io.tidewater.client.Tidewater;
 import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.LocalCluster;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -171,7 +171,7 @@ class BenchTest {
                     .forEach(CompletableFuture::join);
             BenchOptions.Builder merging = BenchOptions.builder(workload)
                     .url(url)
-                    .stores(bucket -> S3Store.open(bucket, cluster.blob().url(), "test", "unused"));
+                    .stores(bucket -> CloudStore.open(bucket, cluster.blob().url(), "test", "unused"));
 
             assertThatThrownBy(() -> Bench.merge(merging.build(), files.subList(0, 1), _ -> {}))
                     .hasMessageContaining("each of the 2 parts");

@@ -12,7 +12,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.bench.report.Report;
 import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.LocalCluster;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ class BrokenServerTest {
             var options = BenchOptions.builder(Files.writeString(dir.resolve("workload.json"), json))
                     .url(node.url())
                     .keep(dir.resolve("run"))
-                    .stores(bucket -> S3Store.open(bucket, cluster.blob().url(), "test", "unused"));
+                    .stores(bucket -> CloudStore.open(bucket, cluster.blob().url(), "test", "unused"));
             report = Bench.run(options.build(), _ -> {});
         }
     }

@@ -12,7 +12,7 @@ import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StoreProbe;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -183,7 +183,7 @@ class BlobServerTest {
         }
     }
 
-    private static S3Store connect(BlobServer server, String accessKeyId) {
-        return S3Store.open("s3://lake", server.endpoint().toString(), accessKeyId, SECRET);
+    private static CloudStore connect(BlobServer server, String accessKeyId) {
+        return CloudStore.open("s3://lake", server.endpoint().toString(), accessKeyId, SECRET);
     }
 }

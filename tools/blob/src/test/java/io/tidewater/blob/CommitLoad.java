@@ -6,7 +6,7 @@ import io.tidewater.store.Due;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StripedBucket;
 import io.tidewater.store.Striping;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ final class CommitLoad {
 
     private CommitLoad(String endpoint) {
         String urls = IntStream.range(0, BUCKETS).mapToObj(i -> "s3://load" + i).collect(Collectors.joining(","));
-        S3Store buckets = S3Store.open(urls, endpoint, "node", Fixtures.SECRET);
+        CloudStore buckets = CloudStore.open(urls, endpoint, "node", Fixtures.SECRET);
         buckets.keepWarm();
         clock = buckets.scheduler(Throwable::printStackTrace);
         store = new RetryingStore(new StripedBucket(buckets.stripes(), BY_FIRST_DIGIT, buckets::beside), clock);

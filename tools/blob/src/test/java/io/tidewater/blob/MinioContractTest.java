@@ -2,7 +2,7 @@ package io.tidewater.blob;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -77,7 +77,7 @@ class MinioContractTest extends StoreContract {
 
     @Test
     void aMissingBucketIsAFailureAndNeverAMissingObject() {
-        try (var s3 = S3Store.open("s3://misspelt", endpoint.toString(), Fixtures.KEY_ID, Fixtures.SECRET)) {
+        try (var s3 = CloudStore.open("s3://misspelt", endpoint.toString(), Fixtures.KEY_ID, Fixtures.SECRET)) {
             assertThatThrownBy(() -> s3.stripes().getFirst().get("cluster").join())
                     .hasMessageContaining("bucket does not exist");
         }

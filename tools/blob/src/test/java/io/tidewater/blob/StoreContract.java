@@ -12,7 +12,7 @@ import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StoreProbe;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -35,7 +35,7 @@ abstract class StoreContract {
     static final String BUCKET = "contract";
 
     private final ThreadScheduler scheduler = new ThreadScheduler("store", Throwable::printStackTrace);
-    private S3Store s3;
+    private CloudStore s3;
     private Bucket bucket;
     private RetryingStore store;
 
@@ -43,7 +43,8 @@ abstract class StoreContract {
 
     @BeforeEach
     void connect() {
-        s3 = S3Store.open("s3://" + BUCKET + "/" + UUID.randomUUID(), endpoint().toString(), KEY_ID, SECRET);
+        s3 = CloudStore.open(
+                "s3://" + BUCKET + "/" + UUID.randomUUID(), endpoint().toString(), KEY_ID, SECRET);
         bucket = s3.stripes().getFirst();
         store = new RetryingStore(bucket, scheduler);
     }
@@ -156,7 +157,7 @@ abstract class StoreContract {
 
     @Test
     void aWrongSecretIsAFailureAndNeverAMissingObject() {
-        try (var stranger = S3Store.open("s3://" + BUCKET, endpoint().toString(), KEY_ID, "wrong")) {
+        try (var stranger = CloudStore.open("s3://" + BUCKET, endpoint().toString(), KEY_ID, "wrong")) {
             assertThatThrownBy(
                             () -> stranger.stripes().getFirst().get("cluster").join())
                     .hasMessageContaining("403");

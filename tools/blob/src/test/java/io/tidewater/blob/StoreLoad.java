@@ -3,7 +3,7 @@ package io.tidewater.blob;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StoreCounts;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -33,7 +33,7 @@ final class StoreLoad {
     private StoreLoad(String endpoint) {
         nodes = Stream.of("node-0", "node-1", "node-2")
                 .map(name -> new RetryingStore(
-                        S3Store.open("s3://load/" + run, endpoint, name, Fixtures.SECRET)
+                        CloudStore.open("s3://load/" + run, endpoint, name, Fixtures.SECRET)
                                 .stripes()
                                 .getFirst(),
                         new ThreadScheduler(name, Throwable::printStackTrace)))

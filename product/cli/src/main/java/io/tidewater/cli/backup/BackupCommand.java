@@ -11,7 +11,7 @@ import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.Sources;
 import io.tidewater.store.ObjectStore;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -88,7 +88,8 @@ public final class BackupCommand extends Action {
             throw badUsage("--to takes one prefix, however many buckets the cluster has");
         }
         return store.read(terminal, cluster -> {
-            try (S3Store s3 = S3Store.openAs(profile, to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+            try (CloudStore s3 = CloudStore.openAs(
+                            profile, to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
                     var job = new Job(terminal)) {
                 ObjectStore backup = job.reach(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);

@@ -22,7 +22,7 @@ import io.tidewater.repair.restore.Destination;
 import io.tidewater.repair.restore.Restore;
 import io.tidewater.repair.restore.Sources;
 import io.tidewater.store.StripedBucket;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +136,7 @@ public final class RestoreCommand extends Action {
     }
 
     private Exit listRuns(Terminal terminal) {
-        try (S3Store origin = openOrigin(terminal);
+        try (CloudStore origin = openOrigin(terminal);
                 var job = new Job(terminal)) {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
             List<KeptRun> kept = backupIn(Sources.any(origin.stripes(), origin::beside, shop)).keptRuns().stream()
@@ -157,7 +157,7 @@ public final class RestoreCommand extends Action {
         }
     }
 
-    private Source sourceIn(S3Store origin, Workshop shop) {
+    private Source sourceIn(CloudStore origin, Workshop shop) {
         Source source = Sources.any(origin.stripes(), origin::beside, shop);
         return run == null ? source : backupIn(source).chosen(run);
     }
@@ -171,7 +171,7 @@ public final class RestoreCommand extends Action {
 
     private Exit restoreTable(TableName name, Terminal terminal) {
         TableName target = Objects.requireNonNullElse(newName, name);
-        try (S3Store origin = openOrigin(terminal);
+        try (CloudStore origin = openOrigin(terminal);
                 var job = new Job(terminal);
                 var session = new Session(cluster, terminal)) {
             Workshop shop = job.workshop(job.storeOn(origin.stripes().getFirst()));
@@ -216,13 +216,13 @@ public final class RestoreCommand extends Action {
                                 + "\""));
     }
 
-    private S3Store openOrigin(Terminal terminal) {
-        return S3Store.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+    private CloudStore openOrigin(Terminal terminal) {
+        return CloudStore.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
     }
 
     private Exit restoreCluster(Terminal terminal) {
-        try (S3Store target = store.open(terminal);
-                S3Store origin = openOrigin(terminal);
+        try (CloudStore target = store.open(terminal);
+                CloudStore origin = openOrigin(terminal);
                 var job = new Job(terminal)) {
             var to = new Destination(
                     job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),

@@ -10,7 +10,7 @@ import io.tidewater.cli.command.ClusterFlags;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.serve.NodeFlags;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -171,9 +171,9 @@ public final class BenchCommand extends Action {
                 .url(url)
                 .token(url == null ? null : ClusterFlags.token(tokenFile, terminal))
                 .caFile(url == null ? null : ClusterFlags.caFile(caFile, terminal))
-                .stores(bucket -> S3Store.open(
+                .stores(bucket -> CloudStore.open(
                         bucket,
-                        store == null || endpoint == null ? endpoint : S3Store.endpointOf(bucket, store, endpoint)))
+                        store == null || endpoint == null ? endpoint : CloudStore.endpointOf(bucket, store, endpoint)))
                 .checked(check == null ? Part.WHOLE : parsePart(check))
                 .clockSkew(clockSkew)
                 .backupAt(backupAt);

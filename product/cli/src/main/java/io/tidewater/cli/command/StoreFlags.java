@@ -6,7 +6,7 @@ import io.tidewater.core.control.buckets.ClusterBuckets;
 import io.tidewater.core.control.buckets.Endpoints;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -44,7 +44,7 @@ public final class StoreFlags {
 
     /** The same for a command that adds a bucket. */
     public <T> T use(Terminal terminal, BiFunction<ClusterBuckets, ObjectStore, T> user) {
-        try (S3Store s3 = open(terminal);
+        try (CloudStore s3 = open(terminal);
                 var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
             var buckets = new ClusterBuckets(s3.stripes(), s3::beside);
             var objects = new RetryingStore(buckets.open(), scheduler);
@@ -54,13 +54,13 @@ public final class StoreFlags {
     }
 
     /** The connections alone, which check nothing. */
-    public S3Store open(Terminal terminal) {
+    public CloudStore open(Terminal terminal) {
         String url = store != null
                 ? store
                 : terminal.variable("TIDEWATER_STORE")
                         .orElseThrow(() -> new ParameterException(
                                 command.commandLine(), "give --store s3://BUCKET/PREFIX, or set TIDEWATER_STORE"));
-        return S3Store.open(url, endpoints(terminal).orElse(null));
+        return CloudStore.open(url, endpoints(terminal).orElse(null));
     }
 
     /** That of the cluster's first bucket, unless it is left to the AWS_* variables. */

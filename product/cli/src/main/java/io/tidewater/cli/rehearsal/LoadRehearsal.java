@@ -4,7 +4,7 @@ import io.tidewater.bench.Bench;
 import io.tidewater.bench.BenchOptions;
 import io.tidewater.bench.report.Report;
 import io.tidewater.cluster.LocalCluster;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -42,7 +42,7 @@ final class LoadRehearsal {
                 .url(String.join(",", cluster.urls()))
                 .token(cluster.httpOptions().token())
                 .caFile(cluster.httpOptions().caFile())
-                .stores(bucket -> S3Store.open(bucket, cluster.blob().url(), "rehearsal", "unused"))
+                .stores(bucket -> CloudStore.open(bucket, cluster.blob().url(), "rehearsal", "unused"))
                 .build();
         var bursts = new AtomicInteger();
         Report report = Bench.run(options, line -> {

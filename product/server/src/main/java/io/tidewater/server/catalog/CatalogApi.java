@@ -10,7 +10,7 @@ import io.tidewater.server.http.Handler;
 import io.tidewater.server.http.HttpListener.Dialect;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.store.ObjectStore;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,7 @@ public final class CatalogApi {
                         "s3.endpoint",
                         url.toString(),
                         "s3.path-style-access",
-                        Boolean.toString(S3Store.isPathStyle(url))))
+                        Boolean.toString(CloudStore.isPathStyle(url))))
                 .orElse(Map.of());
     }
 

@@ -10,7 +10,7 @@ import io.tidewater.client.scan.Scan;
 import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.Directories;
 import io.tidewater.cluster.LocalCluster;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -43,7 +43,7 @@ final class ScanBenchmark {
                             .seed(Long.parseLong(args[1]))
                             .url(cluster.node(0).url())
                             .stores(bucket ->
-                                    S3Store.open(bucket, cluster.blob().url(), "bench", "unused"))
+                                    CloudStore.open(bucket, cluster.blob().url(), "bench", "unused"))
                             .keep(dir.resolve("load"))
                             .build(),
                     _ -> {});

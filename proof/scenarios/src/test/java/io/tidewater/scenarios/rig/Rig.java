@@ -15,7 +15,7 @@ import io.tidewater.repair.verify.Verifier;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StripedBucket;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -35,7 +35,7 @@ public final class Rig implements AutoCloseable {
 
     private final LocalCluster cluster;
     private final Tidewater client;
-    private final S3Store s3;
+    private final CloudStore s3;
     private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
     private StoreGate gate;
 
@@ -87,8 +87,8 @@ public final class Rig implements AutoCloseable {
         return String.join(",", cluster.urls());
     }
 
-    public S3Store openStore(String url) {
-        return S3Store.open(url, endpoint(), "acceptance", "not-a-secret");
+    public CloudStore openStore(String url) {
+        return CloudStore.open(url, endpoint(), "acceptance", "not-a-secret");
     }
 
     private String endpoint() {

@@ -14,7 +14,7 @@ import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +87,7 @@ class HealthyBucketsTest {
     }
 
     private static void checkOrder(Rig rig, String stripes) {
-        try (S3Store store = rig.openStore(stripes)) {
+        try (CloudStore store = rig.openStore(stripes)) {
             new ClusterBuckets(store.stripes(), store::beside).open();
         }
     }

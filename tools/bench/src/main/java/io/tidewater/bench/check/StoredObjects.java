@@ -3,7 +3,7 @@ package io.tidewater.bench.check;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +12,9 @@ import java.util.function.Function;
 
 /** Fetches objects by {@code s3://} location, from whichever buckets the locations name. Thread-safe. */
 public final class StoredObjects implements AutoCloseable {
-    private final Function<String, S3Store> opener;
+    private final Function<String, CloudStore> opener;
     private final ThreadScheduler timers = new ThreadScheduler("bench-store", Throwable::printStackTrace);
-    private final List<S3Store> opened = new ArrayList<>();
+    private final List<CloudStore> opened = new ArrayList<>();
     private final Map<String, ObjectStore> buckets = new HashMap<>();
 
     /**
@@ -22,7 +22,7 @@ public final class StoredObjects implements AutoCloseable {
      *
      * @param opener opens {@code s3://BUCKET}
      */
-    public StoredObjects(Function<String, S3Store> opener) {
+    public StoredObjects(Function<String, CloudStore> opener) {
         this.opener = opener;
     }
 
@@ -42,7 +42,7 @@ public final class StoredObjects implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        opened.forEach(S3Store::close);
+        opened.forEach(CloudStore::close);
         timers.close();
     }
 }

@@ -19,7 +19,7 @@ import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.Credentials;
 import io.tidewater.cluster.LocalCluster;
 import io.tidewater.cluster.Member;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -244,8 +244,8 @@ public final class OwnRig implements Rig {
     }
 
     @Override
-    public S3Store openStore(String bucket) {
-        return S3Store.open(bucket, cluster.blob().url(), "bench", "unused");
+    public CloudStore openStore(String bucket) {
+        return CloudStore.open(bucket, cluster.blob().url(), "bench", "unused");
     }
 
     /** Kills the nodes, since there is nobody left to hand shards to. */

@@ -8,7 +8,7 @@ import io.tidewater.bench.plan.Strike;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.http.HttpOptions;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,7 +23,8 @@ public record RemoteRig(
         String url,
         @Nullable String token,
         @Nullable Path caFile,
-        Function<String, S3Store> stores) implements Rig {
+        Function<String, CloudStore> stores)
+        implements Rig {
     @Override
     public void start() {
         try (Tidewater client = Tidewater.builder(url)
@@ -87,7 +88,7 @@ public record RemoteRig(
     }
 
     @Override
-    public S3Store openStore(String bucket) {
+    public CloudStore openStore(String bucket) {
         return stores.apply(bucket);
     }
 

@@ -5,7 +5,7 @@ import io.tidewater.bench.history.FaultEvent;
 import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.history.Sample;
 import io.tidewater.client.http.HttpOptions;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ public interface Rig extends AutoCloseable {
     Sample.@Nullable Usage usage(double loadCpuSeconds);
 
     /** Opens {@code s3://BUCKET}. */
-    S3Store openStore(String bucket);
+    CloudStore openStore(String bucket);
 
     @Override
     void close();

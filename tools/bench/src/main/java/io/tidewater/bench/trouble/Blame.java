@@ -10,7 +10,7 @@ import io.tidewater.bench.plan.Table;
 import io.tidewater.bench.rig.OwnRig;
 import io.tidewater.client.Tidewater;
 import io.tidewater.core.format.Keys;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +93,7 @@ sealed interface Blame {
         private static Map<String, Integer> bucketsOfLogs(OwnRig rig) {
             var ends = new HashMap<String, Long>();
             var buckets = new HashMap<String, Integer>();
-            try (S3Store store = rig.openStore(rig.cluster().store())) {
+            try (CloudStore store = rig.openStore(rig.cluster().store())) {
                 for (int number = 0; number < store.stripes().size(); number++) {
                     for (String key : Probes.keysIn(store.stripes().get(number), Keys.SHARDS)) {
                         Matcher object = LOG_OBJECT.matcher(key);

@@ -21,7 +21,7 @@ import io.tidewater.cluster.LocalCluster;
 import io.tidewater.cluster.Member;
 import io.tidewater.core.format.Keys;
 import io.tidewater.store.Bucket;
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -216,7 +216,7 @@ final class ManyTables {
     /** The largest snapshot of each shard, added up. */
     private long snapshotBytes() {
         var largest = new HashMap<String, Integer>();
-        try (S3Store store = S3Store.open(cluster.store(), cluster.blob().url(), "bench", "unused")) {
+        try (CloudStore store = CloudStore.open(cluster.store(), cluster.blob().url(), "bench", "unused")) {
             for (Bucket bucket : store.stripes()) {
                 for (String key : Probes.keysIn(bucket, Keys.SHARDS)) {
                     if (key.contains("/snapshots/")) {

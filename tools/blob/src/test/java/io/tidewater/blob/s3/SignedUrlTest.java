@@ -2,7 +2,7 @@ package io.tidewater.blob.s3;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.store.s3.S3Store;
+import io.tidewater.store.cloud.CloudStore;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SignedUrlTest {
     @Test
     void lastsAsLongAsItSaysAndOnlyUnderItsSecret() {
-        try (var s3 = S3Store.open("s3://lake/top", "http://127.0.0.1:1", "id", "secret")) {
+        try (var s3 = CloudStore.open("s3://lake/top", "http://127.0.0.1:1", "id", "secret")) {
             var url = URI.create(
                     s3.urlToRead("s3://lake/top/file", Duration.ofHours(1)).orElseThrow());
             var request = S3Request.parse(

@@ -1,0 +1,2 @@
+/** Opens the buckets that URLs name, on whichever cloud they are. */
+package io.tidewater.store.cloud;

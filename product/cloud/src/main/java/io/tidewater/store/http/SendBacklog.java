@@ -1,0 +1,97 @@
+package io.tidewater.store.http;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Tells whether the link to a host is full, without knowing its rate. A link with room takes a file's bytes within a few
+ * milliseconds. So the link counts as full while many uploads still have bytes in their sockets well after they began. How soon the
+ * store answers, and how soon busy cores see that answer, make no difference. Thread-safe.
+ */
+final class SendBacklog {
+    /** The kernel's first window holds a smaller body whole. */
+    private static final int LEAST_BYTES = 32 << 10;
+
+    /** One connection sends over a megabyte in this time. */
+    private static final long LOOK_MILLIS = 20;
+
+    /** A few large objects take long on any link. */
+    private static final int MANY = 8;
+
+    /** A full link drains for a moment whenever its senders hold back. */
+    private static final long REMEMBER_NANOS = Duration.ofMillis(125).toNanos();
+
+    private final AtomicInteger backedUp = new AtomicInteger();
+    private volatile long fullNanos = System.nanoTime() - REMEMBER_NANOS;
+
+    boolean isLinkFull() {
+        return System.nanoTime() - fullNanos < REMEMBER_NANOS;
+    }
+
+    /** Follows an upload that has just begun, for as long as it {@code goesOn}. Only on the channel's loop. */
+    void follow(Channel channel, int bodyBytes, BooleanSupplier goesOn) {
+        if (bodyBytes >= LEAST_BYTES) {
+            lookLater(channel, goesOn, 0);
+        }
+    }
+
+    private void lookLater(Channel channel, BooleanSupplier goesOn, int counted) {
+        Runnable look = () -> {
+            int counts = goesOn.getAsBoolean() && unsentBytes(channel) >= LEAST_BYTES ? 1 : 0;
+            if (backedUp.addAndGet(counts - counted) >= MANY) {
+                fullNanos = System.nanoTime();
+            }
+            if (counts > 0) {
+                lookLater(channel, goesOn, counts);
+            }
+        };
+        channel.eventLoop().schedule(look, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** What the kernel has refused, and on Linux what it has taken and the peer has not acknowledged. */
+    private static long unsentBytes(Channel channel) {
+        ChannelOutboundBuffer refused = channel.unsafe().outboundBuffer();
+        if (refused == null || !channel.isActive()) {
+            return 0;
+        }
+        return refused.totalPendingWriteBytes()
+                + (channel instanceof EpollSocketChannel socket
+                        ? Kernel.queuedBytes(socket.fd().intValue())
+                        : 0);
+    }
+
+    /** A class of its own, so that only a program that uploads links the call. */
+    private static final class Kernel {
+        private static final long SIOCOUTQ = 0x5411;
+
+        private static final MethodHandle IOCTL = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("ioctl"),
+                        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+                        Linker.Option.firstVariadicArg(2),
+                        Linker.Option.critical(true));
+
+        /** Zero in a sandbox that does not say. */
+        static int queuedBytes(int socket) {
+            int[] bytes = new int[1];
+            try {
+                return (int) IOCTL.invokeExact(socket, SIOCOUTQ, MemorySegment.ofArray(bytes)) == 0 ? bytes[0] : 0;
+            } catch (Throwable e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** The object store on S3 and compatible services: signing, credentials and connections. */
-package io.tidewater.store.s3;
