@@ -29,6 +29,7 @@ import io.tidewater.cli.operate.TopCommand;
 import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
 import io.tidewater.cli.rows.DeleteCommand;
+import io.tidewater.cli.rows.GetCommand;
 import io.tidewater.cli.rows.JobCommand;
 import io.tidewater.cli.rows.ScanCommand;
 import io.tidewater.cli.rows.StreamCommand;
@@ -87,6 +88,7 @@ final class Commands implements Group {
                 NamespaceCommand.class,
                 AppendCommand.class,
                 ScanCommand.class,
+                GetCommand.class,
                 CheckpointCommand.class,
                 StatusCommand.class,
                 TopCommand.class,

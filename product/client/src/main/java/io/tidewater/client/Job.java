@@ -86,7 +86,7 @@ public final class Job implements AutoCloseable {
         ScanRequest since = request.withSince(run.state().positionIn(receipt.table()));
         Scan rows = client.scan(receipt, since);
         read.computeIfAbsent(receipt.table(), table -> new LinkedHashMap<>())
-                .put(String.valueOf(request.where()), new NewRows(receipt, since, rows));
+                .put(request.where() + " " + request.key(), new NewRows(receipt, since, rows));
         return rows;
     }
 
@@ -113,10 +113,22 @@ public final class Job implements AutoCloseable {
         add(() -> partOf(output).append(rows));
     }
 
+    /** See {@link TableWriter#deleteKeys}. */
+    public void deleteKeys(String output, Iterable<? extends Map<String, ?>> keys) {
+        add(() -> partOf(output).deleteKeys(keys));
+    }
+
     /** Adds the parts that {@link StagedPart#finish} gave, in any process. */
     public void appendParts(String output, List<String> staged) {
-        add(() -> partsOf(TableName.parse(output))
-                .addAll(staged.stream().map(Part::parse).toList()));
+        add(() -> {
+            TableName table = TableName.parse(output);
+            // In a table with a primary key, later rows win. So those that were appended before are listed before.
+            StagedPart earlier = own.remove(table);
+            if (earlier != null) {
+                partsOf(table).add(client.await(earlier.finishLater()));
+            }
+            partsOf(table).addAll(staged.stream().map(Part::parse).toList());
+        });
     }
 
     private void add(Runnable step) {

@@ -4,6 +4,7 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Markers;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.stream.NamedRows;
 import io.tidewater.client.stream.RowSource;
@@ -34,6 +35,10 @@ record RowFeed(
             abandon.run();
             throw failure;
         }
+    }
+
+    void deleteKeys(Iterable<? extends Map<String, ?>> keys) {
+        append(Markers.of(table.get(), keys));
     }
 
     /** Holds one batch of the rows at a time, so there may be any number of them. */

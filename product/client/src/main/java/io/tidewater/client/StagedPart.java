@@ -33,6 +33,11 @@ public final class StagedPart implements AutoCloseable {
         feed.append(rows);
     }
 
+    /** See {@link TableWriter#deleteKeys}. */
+    public void deleteKeys(Iterable<? extends Map<String, ?>> keys) {
+        feed.deleteKeys(keys);
+    }
+
     /** Waits until every row is staged, and returns the text that {@link Transaction#commit(String, List)} takes. */
     public String finish() {
         return waiter.await(writer.finish()).toString();

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Markers;
 import io.tidewater.client.stream.StreamWriter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,15 @@ public final class TableWriter implements AutoCloseable {
 
     public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String cursor) {
         return whenReady().append(rows, cursor, schema(), this::bringColumns);
+    }
+
+    /** Deletes rows of a table with a primary key. Each map has the key's columns, and the version if the table has one. */
+    public CompletableFuture<Long> deleteKeys(Iterable<? extends Map<String, ?>> keys) {
+        return deleteKeys(keys, null);
+    }
+
+    public CompletableFuture<Long> deleteKeys(Iterable<? extends Map<String, ?>> keys, @Nullable String cursor) {
+        return append(Markers.of(writer.table(), keys), cursor);
     }
 
     /** See {@link StreamWriter#bringColumns}. Rows that are given by name bring their own. */

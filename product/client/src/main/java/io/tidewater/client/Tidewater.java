@@ -12,6 +12,7 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.table.Deletion;
 import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.RateLimit;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.StreamState;
@@ -44,6 +45,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +149,16 @@ public final class Tidewater implements AutoCloseable {
                 .definition();
     }
 
+    /** Creates a table that keeps one row for each key, such as {@code PrimaryKey.of("id")}. */
+    public TableDefinition createTable(String table, String columns, PrimaryKey.ByName key) {
+        return createTable(table, Schema.parse(columns), List.of(), key);
+    }
+
+    public TableDefinition createTable(String table, Schema schema, List<String> partitionBy, PrimaryKey.ByName key) {
+        return await(async.tables().create(TableName.parse(table), schema, partitionBy, key))
+                .definition();
+    }
+
     /** Gives the table that has the name, as it is, or else creates it. Any number of jobs may do so at once. */
     public TableDefinition createTableIfNotExists(String table, String columns) {
         return createTableIfNotExists(table, Schema.parse(columns), 1, List.of());
@@ -160,7 +172,21 @@ public final class Tidewater implements AutoCloseable {
                 .definition();
     }
 
-    /** Creates an empty table with another's columns, tablets, partitioning and rules. */
+    /** The same with a primary key. It fails if the table exists with another key, or with none. */
+    public TableDefinition createTableIfNotExists(String table, String columns, PrimaryKey.ByName key) {
+        return createTableIfNotExists(table, Schema.parse(columns), List.of(), key);
+    }
+
+    public TableDefinition createTableIfNotExists(
+            String table, Schema schema, List<String> partitionBy, PrimaryKey.ByName key) {
+        TableName name = TableName.parse(table);
+        return await(async.tables()
+                        .unlessItExists(name, key, () -> async.tables().create(name, schema, partitionBy, key)))
+                .table()
+                .definition();
+    }
+
+    /** Creates an empty table with another's columns, key, tablets, partitioning and rules. */
     public TableDefinition createTableLike(String table, String model) {
         return await(async.tables().createLike(TableName.parse(table), describeTable(model), null, null))
                 .definition();
@@ -222,6 +248,11 @@ public final class Tidewater implements AutoCloseable {
     /** Has maintenance sort every file by columns such as {@code origin} and {@code at desc}, or by none. */
     public TableDefinition sortBy(String table, List<String> columns) {
         return changeTable(table, new DefinitionChange.SortBy(columns));
+    }
+
+    /** Says how long the table remembers that a key was deleted. Null takes it back to seven days. */
+    public TableDefinition keepDeletes(String table, @Nullable Duration keep) {
+        return changeTable(table, new DefinitionChange.KeepDeletes(keep == null ? null : keep.toMillis()));
     }
 
     private TableDefinition changeTable(String table, DefinitionChange change) {
@@ -392,6 +423,12 @@ public final class Tidewater implements AutoCloseable {
     public Scan scan(Receipt receipt, ScanRequest request) {
         reads.noteScan(receipt, request);
         return async.scans().read(receipt, request, opening -> await(opening));
+    }
+
+    /** The row that has this primary key, given a value for each of its columns. Like a scan, it sees every acknowledged write. */
+    public Optional<Map<String, @Nullable Object>> get(String table, Object... key) {
+        return scan(table, ScanRequest.all().withKey(key)).readAll().rows().stream()
+                .findAny();
     }
 
     public long count(Receipt receipt, ScanRequest request) {

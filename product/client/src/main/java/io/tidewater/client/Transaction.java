@@ -60,6 +60,11 @@ public final class Transaction implements AutoCloseable {
         feed.append(rows);
     }
 
+    /** See {@link TableWriter#deleteKeys}. */
+    public void deleteKeys(Iterable<? extends Map<String, ?>> keys) {
+        feed.deleteKeys(keys);
+    }
+
     /** Returns the commit's number once it is durable. Without a cursor the last one stays. */
     public long commit(@Nullable String cursor) {
         return commit(cursor, List.of());

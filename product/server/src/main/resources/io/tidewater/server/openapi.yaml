@@ -711,7 +711,14 @@ components:
       properties:
         op: {const: create_table}
         restoring: {type: string, description: 'Set by a restore, to keep writers out until finish_restore.'}
-        primary_key: {type: object, description: Reserved. A call that has it is refused.}
+        primary_key:
+          type: object
+          description: Nodes of release 0.4 ignore it, so check that the reply's definition has a key.
+          required: [columns]
+          properties:
+            columns: {type: array, items: {type: string}}
+            version_column: {type: string}
+            keep_first: {type: boolean}
         history: {type: array, items: {type: object}, description: 'Set by a restore: the steps that follow the first schema, each with a schema or a change.'}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
@@ -755,6 +762,7 @@ components:
             - {required: [kind, allowed], properties: {kind: {const: allow_replace}, allowed: {type: boolean}}}
             - {required: [kind, terms], properties: {kind: {enum: [partition_by, sort_by]}, terms: {type: array, items: {type: string}}}}
             - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
+            - {required: [kind], properties: {kind: {const: keep_deletes}, keep_millis: {type: integer, format: int64}}}
             - {required: [kind], properties: {kind: {const: finish_restore}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
     BringColumnsCall:
@@ -1435,7 +1443,15 @@ components:
         tablets: {type: integer, format: int32}
         schemas: {type: array, items: {$ref: '#/components/schemas/Schema'}}
         partition_by: {type: array, items: {type: string}}
-        primary_key: {type: object, description: Reserved. No table has it.}
+        primary_key:
+          type: object
+          description: Absent if the table keeps every row. It names columns by their field ids.
+          required: [field_ids, keep_first]
+          properties:
+            field_ids: {type: array, items: {type: integer, format: int32}}
+            version_field_id: {type: integer, format: int32}
+            keep_first: {type: boolean}
+            delete_field_id: {type: integer, format: int32}
         folder_salt: {type: integer, format: int32, description: Moves the table's folder off a bucket that was failing at its creation.}
         rules:
           type: object
@@ -1447,6 +1463,7 @@ components:
             partitionings: {type: array, items: {type: object}, description: The table's partitionings by field id. Empty until partition_by first changes.}
             sorting: {type: object, description: 'Its keys are the sort order, each with a field_id and descending.'}
             gains_columns: {type: boolean, description: Whether it gains the columns that writers bring.}
+            keep_deletes_millis: {type: integer, format: int64, description: How long it remembers that a key was deleted. Absent for seven days.}
             restoring: {type: string, description: The source of a restore that has not finished. The table takes no writes until then.}
             retention: {type: object, required: [field_id, keep_millis], properties: {field_id: {type: integer}, keep_millis: {type: integer, format: int64}}}
     BaseTable:
@@ -1718,7 +1735,8 @@ components:
         base_only: {type: boolean}
         since: {type: string, description: "An earlier receipt's position, or start. It needs a pinned name."}
         include_replacements: {type: boolean, description: Lets since give rows that have replaced others.}
-        changes: {type: boolean, description: Reserved. A scan that sets it is refused.}
+        changes: {type: boolean, description: 'Lets since read a table with a key: one row for each key that has changed, with _delete true if it has gone.'}
+        key: {type: array, items: {type: string}, description: 'In place of where: a value for each column of the primary key. Binary values are Base64.'}
         format: {enum: [jsonl, csv, arrow, files, native, arrow_frames]}
     NewTable:
       type: object
@@ -1731,7 +1749,10 @@ components:
         tablets: {type: integer, format: int32}
         partition_by: {type: array, items: {type: string}}
         like: {$ref: '#/components/schemas/TableName'}
-        if_not_exists: {type: boolean, description: Answers 200 with the table as it is if the name is taken.}
+        key: {type: array, items: {type: string}, description: The columns of the primary key.}
+        version_column: {type: string, description: "Of a key's rows, the one with the highest value in this column stands."}
+        keep: {enum: [last, first], description: Which of a key's rows stands. The default is last.}
+        if_not_exists: {type: boolean, description: 'Answers 200 with the table as it is if the name is taken, unless it lacks the key that is asked for.'}
     Change:
       type: object
       description: Has one change. Adding and widening need a type, and renaming needs to.
@@ -1745,6 +1766,7 @@ components:
         clear_retention: {type: boolean}
         allow_replace: {type: boolean}
         gain_columns: {type: boolean}
+        keep_deletes_millis: {type: integer, format: int64, description: How long a table with a key remembers that a key was deleted.}
         sort_by: {type: array, items: {type: string}}
         partition_by: {type: array, items: {type: string}}
         type: {type: string}

@@ -16,8 +16,13 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.client.Tidewater;
 import io.tidewater.core.shard.definition.KeyedTables;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,6 +134,101 @@ class KeyedTablesTest {
         assertThat(tidewater.createTableLike("keyed.twin", model).primaryKey())
                 .isNotNull()
                 .isEqualTo(tidewater.describeTable(model).primaryKey());
+    }
+
+    @Test
+    void creatingOneThatExistsFailsUnlessItHasThatKey() {
+        String table = create("keyed.again", HIGHEST);
+        tidewater.createTable("keyed.plain", "id long, n long");
+
+        tidewater.createTableIfNotExists(
+                table, "id long, n long", PrimaryKey.of("ID").withVersionColumn("n"));
+        for (PrimaryKey.ByName other : List.of(LAST, FIRST, PrimaryKey.of("n"))) {
+            assertThatThrownBy(() -> tidewater.createTableIfNotExists(table, "id long, n long", other))
+                    .hasMessageContaining("with the key id (the row with the highest n stands)");
+        }
+        assertThatThrownBy(() -> tidewater.createTableIfNotExists("keyed.plain", "id long", LAST))
+                .hasMessageContaining("with no key");
+    }
+
+    @Test
+    void everyWriterDeletesKeysAndOnlyWhereThatMeansSomething() {
+        String table = create("keyed.deleted", LAST);
+        append(table, row(1, 1), row(2, 2), row(3, 3), row(4, 4));
+        try (var writer = tidewater.stream(table, "feed")) {
+            writer.deleteKeys(List.of(Map.of("id", 1), Map.of("id", 99)));
+        }
+        try (var out = tidewater.transaction(table, "nightly")) {
+            out.append(List.of(row(2, 20)));
+            out.deleteKeys(List.of(Map.of("id", 2), Map.of("id", 3)));
+            out.append(List.of(row(3, 30)));
+            out.commit("monday");
+        }
+        assertThat(read(table, ScanRequest.all())).isEqualTo(Map.of(3L, 30L, 4L, 4L));
+
+        String first = create("keyed.undeletable", FIRST);
+        tidewater.gainColumns(first, true);
+        tidewater.createTable("keyed.none", "id long");
+        for (String other : List.of(first, "keyed.none")) {
+            try (var writer = tidewater.stream(other, "feed")) {
+                assertThatThrownBy(() -> writer.deleteKeys(List.of(Map.of("id", 1))))
+                        .hasMessageContaining("cannot delete keys");
+            }
+        }
+        assertThatThrownBy(() -> append(first, Map.of("id", 1, "_delete", true)))
+                .hasMessageContaining("_delete");
+        assertThat(node.count(first)).isZero();
+    }
+
+    @Test
+    void getFindsAKeyOfEveryType() {
+        Map<String, Object> row = new LinkedHashMap<>();
+        row.put("not", "it's \"quoted\" \\");
+        row.put("bytes", new byte[] {0, -1, 16});
+        row.put("flag", true);
+        row.put("price", new BigDecimal("1E+2"));
+        row.put("day", LocalDate.of(2027, 1, 10));
+        row.put("local", LocalDateTime.of(2027, 1, 10, 12, 0));
+        row.put("at", Instant.ofEpochSecond(1_800_000_000, 1_000));
+        row.put("uid", UUID.randomUUID());
+        row.put("big", Long.MIN_VALUE);
+        String table = create(
+                "keyed.typed",
+                "\"not\" string, bytes binary, flag boolean, price decimal(9,2), day date, local timestamp, at timestamptz, uid uuid, big long",
+                List.of(),
+                PrimaryKey.of(row.keySet().toArray(String[]::new)));
+        append(table, row);
+        Object[] key = row.values().toArray();
+
+        assertThat(tidewater.get(table, key).orElseThrow()).containsEntry("uid", row.get("uid"));
+        key[8] = 0;
+        assertThat(tidewater.get(table, key)).isEmpty();
+        assertThatThrownBy(() -> tidewater.get(table, 7)).hasMessageContaining("one value for each column");
+    }
+
+    @Test
+    void httpHasTheSame() {
+        String wanted = "{\"table\": \"keyed.http\", \"columns\": \"id long, n long\", \"key\": [\"id\"]";
+        assertThat(node.post("/v1/tables", wanted + ", \"tablets\": 2}").text()).contains("has one tablet");
+        assertThat(node.post("/v1/tables", wanted + ", \"keep\": \"any\"}").text())
+                .contains("first or last");
+        assertThat(node.post("/v1/tables", wanted + ", \"version_column\": \"n\"}")
+                        .text())
+                .contains("version_field_id");
+        assertThat(node.post("/v1/tables", wanted + ", \"if_not_exists\": true}")
+                        .code())
+                .isEqualTo("table_exists");
+        node.post(
+                "/v1/tables/keyed.http/rows",
+                "{\"id\": 1, \"n\": 2}\n{\"id\": 1, \"n\": 1}\n{\"id\": 2, \"n\": 1}\n{\"id\": 2, \"n\": 1, \"_delete\": true}");
+
+        assertThat(node.post("/v1/tables/keyed.http/scan", "{\"key\": [1], \"columns\": [\"n\"]}")
+                        .text())
+                .isEqualTo("{\"n\":2}\n");
+        assertThat(node.post("/v1/tables/keyed.http/scan", "{\"key\": [\"2\"]}").text())
+                .isEmpty();
+        assertThat(node.post("/v1/tables/keyed.http/scan", "{\"key\": [null]}").code())
+                .isEqualTo("bad_request");
     }
 
     @Test
@@ -268,8 +368,7 @@ class KeyedTablesTest {
     }
 
     private String create(String table, String columns, List<String> partitionBy, PrimaryKey.ByName key) {
-        tidewater.await(
-                tidewater.async().tables().create(TableName.parse(table), Schema.parse(columns), partitionBy, key));
+        tidewater.createTable(table, Schema.parse(columns), partitionBy, key);
         return table;
     }
 

@@ -4,8 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import java.time.ZonedDateTime;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param includeReplacements lets {@code since} give rows that have taken the place of others, where it would fail
  * @param changes lets {@code since} read a table with a primary key. It gives one row for each key that has changed, in which {@code
  *     _delete} is true if the key has gone
+ * @param key in place of a filter, the text of a value for each column of the table's primary key
  */
 public record ScanRequest(
         @Nullable List<String> columns,
@@ -30,7 +36,8 @@ public record ScanRequest(
         @Nullable Format format,
         @Nullable String since,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeReplacements,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean changes) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean changes,
+        @Nullable List<String> key) {
     /** How rows come back. */
     public enum Format {
         /** Frames, with batches in the native encoding. */
@@ -50,6 +57,10 @@ public record ScanRequest(
     }
 
     public ScanRequest {
+        if (key != null && (where != null || key.stream().anyMatch(Objects::isNull))) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, where != null ? "give either key or where" : "a key cannot hold null");
+        }
         if (limit != null && limit < 0) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "a scan's limit cannot be negative");
         }
@@ -62,7 +73,7 @@ public record ScanRequest(
             boolean count,
             boolean baseOnly,
             @Nullable Format format) {
-        this(columns, where, limit, count, baseOnly, format, null, false, false);
+        this(columns, where, limit, count, baseOnly, format, null, false, false, null);
     }
 
     /** Every column of every acknowledged row. */
@@ -71,39 +82,69 @@ public record ScanRequest(
     }
 
     public ScanRequest withColumns(@Nullable List<String> names) {
-        return new ScanRequest(names, where, limit, count, baseOnly, format, since, includeReplacements, changes);
+        return new ScanRequest(names, where, limit, count, baseOnly, format, since, includeReplacements, changes, key);
     }
 
     public ScanRequest withWhere(@Nullable String filter) {
-        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since, includeReplacements, changes);
+        return new ScanRequest(
+                columns, filter, limit, count, baseOnly, format, since, includeReplacements, changes, key);
     }
 
     public ScanRequest withLimit(@Nullable Long rows) {
-        return new ScanRequest(columns, where, rows, count, baseOnly, format, since, includeReplacements, changes);
+        return new ScanRequest(columns, where, rows, count, baseOnly, format, since, includeReplacements, changes, key);
     }
 
     public ScanRequest withCount(boolean countOnly) {
-        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since, includeReplacements, changes);
+        return new ScanRequest(
+                columns, where, limit, countOnly, baseOnly, format, since, includeReplacements, changes, key);
     }
 
     public ScanRequest withBaseOnly(boolean onlyBase) {
-        return new ScanRequest(columns, where, limit, count, onlyBase, format, since, includeReplacements, changes);
+        return new ScanRequest(
+                columns, where, limit, count, onlyBase, format, since, includeReplacements, changes, key);
     }
 
     public ScanRequest withFormat(Format wanted) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since, includeReplacements, changes);
+        return new ScanRequest(
+                columns, where, limit, count, baseOnly, wanted, since, includeReplacements, changes, key);
     }
 
     /** Null gives every row, so a job can pass its cursor on its first run too. */
     public ScanRequest withSince(@Nullable String position) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, position, includeReplacements, changes);
+        return new ScanRequest(
+                columns, where, limit, count, baseOnly, format, position, includeReplacements, changes, key);
+    }
+
+    /** Only the row with this key. Each value is of the class that a scan gives for its column, or is its text. */
+    public ScanRequest withKey(Object... values) {
+        List<String> texts = Arrays.stream(values).map(ScanRequest::textOf).toList();
+        return new ScanRequest(
+                columns, where, limit, count, baseOnly, format, since, includeReplacements, changes, texts);
+    }
+
+    private static @Nullable String textOf(@Nullable Object value) {
+        return value instanceof byte[] bytes
+                ? Base64.getEncoder().encodeToString(bytes)
+                : Objects.toString(value instanceof ZonedDateTime time ? time.toInstant() : value, null);
+    }
+
+    /** The text of the filter that its rows must pass, if there is one. */
+    public @Nullable String filterIn(TableDefinition table) {
+        if (key == null) {
+            return where;
+        }
+        if (table.primaryKey() == null) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, table.name() + " has no primary key. Scan it with a filter");
+        }
+        return table.primaryKey().filterFor(key, table.schema());
     }
 
     public ScanRequest withChanges(boolean byKey) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, includeReplacements, byKey);
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, includeReplacements, byKey, key);
     }
 
     public ScanRequest withIncludeReplacements(boolean include) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, include, changes);
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, since, include, changes, key);
     }
 }

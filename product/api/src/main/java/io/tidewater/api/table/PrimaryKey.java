@@ -3,12 +3,15 @@ package io.tidewater.api.table;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +38,64 @@ public record PrimaryKey(
 
     private static final int MOST_COLUMNS = 16;
 
+    /** A key of these columns, under which each key's last row stands. */
+    public static ByName of(String... columns) {
+        return new ByName(List.of(columns), null, false);
+    }
+
+    /**
+     * The key that a command or a request asks for, if it asks for one.
+     *
+     * @param keep {@code first} or {@code last}
+     */
+    public static @Nullable ByName asked(
+            @Nullable List<String> columns, @Nullable String versionColumn, @Nullable String keep) {
+        if (keep != null && !keep.equals("first") && !keep.equals("last")) {
+            throw refusal("keep must be first or last, not " + Lexer.show(keep));
+        }
+        if (columns == null && (versionColumn != null || keep != null)) {
+            throw refusal("a version column and keep choose among the rows of one key, so they need a key");
+        }
+        return columns == null ? null : new ByName(columns, versionColumn, "first".equals(keep));
+    }
+
     /** A key as people give it, when they create a table. */
     public record ByName(List<String> columns, @Nullable String versionColumn, boolean keepFirst) {
+
+        public ByName withVersionColumn(String column) {
+            return new ByName(columns, column, keepFirst);
+        }
+
+        public ByName keepingFirst() {
+            return new ByName(columns, versionColumn, true);
+        }
+
+        /** Such as {@code shop, id (the row with the highest lsn stands)}. */
+        @Override
+        public String toString() {
+            String stands = keepFirst
+                    ? "first row"
+                    : versionColumn == null ? "last row" : "row with the highest " + Lexer.quoteName(versionColumn);
+            return columns.stream().map(Lexer::quoteName).collect(Collectors.joining(", ")) + " (the " + stands
+                    + " stands)";
+        }
+
+        /** Whether the table has this key, under its columns' present names or those that it was created with. */
+        public boolean isOf(TableDefinition table) {
+            PrimaryKey key = table.primaryKey();
+            return key != null
+                    && Stream.of(table.schema(), table.schemas().get(0))
+                            .anyMatch(schema -> key.namedIn(schema).equals(speltAsIn(schema)));
+        }
+
+        private ByName speltAsIn(Schema schema) {
+            UnaryOperator<String> spell =
+                    name -> schema.indexOf(name) < 0 ? name : schema.field(name).name();
+            return new ByName(
+                    columns.stream().map(spell).toList(),
+                    versionColumn == null ? null : spell.apply(versionColumn),
+                    keepFirst);
+        }
 
         /**
          * The schema that the table is created with, given the columns that were asked for. The key's columns and the version
@@ -131,8 +190,24 @@ public record PrimaryKey(
         return allIds().anyMatch(id -> id == fieldId);
     }
 
+    /** The filter that only the row with this key passes, given the text of its value in each of the key's columns. */
+    public String filterFor(List<String> values, Schema schema) {
+        List<String> names = namedIn(schema).columns();
+        if (values.size() != names.size()) {
+            throw refusal("give one value for each column of the key, in this order: " + String.join(", ", names));
+        }
+        return IntStream.range(0, names.size())
+                .mapToObj(i -> '"' + names.get(i).replace("\"", "\"\"") + "\" = '"
+                        + values.get(i).replace("'", "''") + "'")
+                .collect(Collectors.joining(" and "));
+    }
+
     /** Fails unless the table's next schema keeps the key's columns as the key needs them. They may be widened. */
     void requireKeptBy(Schema current, Schema next) {
+        if (keepFirst && next.indexOf(DELETE_COLUMN) >= 0) {
+            throw refusal("a table that keeps each key's first row deletes no keys, so it cannot have a column "
+                    + DELETE_COLUMN);
+        }
         for (Field column : columnsIn(current).fields()) {
             Field after = next.findField(column.id()).orElse(null);
             if (after == null

@@ -60,6 +60,11 @@ public record TableDefinition(
         return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, rules, key);
     }
 
+    /** The primary key under its columns' present names. */
+    public PrimaryKey.@Nullable ByName keyByName() {
+        return primaryKey == null ? null : primaryKey.namedIn(schema());
+    }
+
     public Rounding rounding() {
         return rules.gainsColumns() ? Rounding.gainingSince(schemas.get(0)) : Rounding.USUAL;
     }

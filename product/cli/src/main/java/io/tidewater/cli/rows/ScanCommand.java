@@ -66,6 +66,12 @@ public final class ScanCommand extends ClientAction {
                     "With --since, also give rows that have replaced others, where it would fail. Use it with the pinned name that the failure gave.")
     private boolean includeReplacements;
 
+    @Option(
+            names = "--changes",
+            description =
+                    "With --since, for a table with a key: one row for each key that has changed, with _delete true if it has gone.")
+    private boolean changes;
+
     @Option(names = "--base-only", description = "Leave out rows that are not in the base table yet.")
     private boolean baseOnly;
 
@@ -99,6 +105,9 @@ public final class ScanCommand extends ClientAction {
         if (!count && terminal.watched().out() && (chosen == Format.PARQUET || chosen == Format.ARROW)) {
             throw badUsage("this format is binary: send it to a file or a pipe");
         }
+        if (changes && since == null) {
+            throw badUsage("--changes needs --since, with a position or `start`");
+        }
         boolean glance = !count
                 && chosen == Format.TABLE
                 && limit == null
@@ -113,7 +122,8 @@ public final class ScanCommand extends ClientAction {
                 ScanRequest.Format.NATIVE,
                 since,
                 includeReplacements,
-                false);
+                changes,
+                null);
         Name given = parseName();
         TableName table = given.table();
         Receipt receipt = since != null && given.pin() == null
@@ -171,7 +181,8 @@ public final class ScanCommand extends ClientAction {
 
     /** The receipt is new, so nobody has been told what was replaced up to it. */
     private void noteReplacements(Receipt receipt, Session session, Terminal terminal) {
-        ScanRequest probe = ScanRequest.all().withSince(since).withLimit(0L);
+        ScanRequest probe =
+                ScanRequest.all().withSince(since).withChanges(changes).withLimit(0L);
         try (var scan = session.scans().read(receipt.table(), PinnedName.idOf(receipt), probe, session::await)) {
             scan.readAll();
         } catch (TidewaterException e) {

@@ -2,6 +2,7 @@ package io.tidewater.cli.table;
 
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
                 + " binary, uuid, list<T>, map<K,V>, struct<name T, ...>.",
         footer = {
             "tidewater table create web.visits --columns 'id long not null, at timestamptz' --partition-by 'day(at)'",
+            "tidewater table create shop.orders --columns 'id long, status string' --key id",
             "printf 'zip,town\\n00501,Holtsville\\n' > towns.csv && tidewater table create geo.towns --like towns.csv --header"
         })
 final class CreateCommand extends ClientAction {
@@ -63,7 +65,26 @@ final class CreateCommand extends ClientAction {
             description = "Columns or Iceberg transforms, such as 'day(at), bucket(16, id)'.")
     private List<String> partitionBy = new ArrayList<>();
 
-    @Option(names = "--if-not-exists", description = "Succeed if the table exists already, and leave it as it is.")
+    @Option(
+            names = "--key",
+            split = ",",
+            paramLabel = "NAME",
+            description = "The primary key's columns. The table then keeps one row for each key, by default the last.")
+    private @Nullable List<String> key;
+
+    @Option(
+            names = "--version-column",
+            paramLabel = "NAME",
+            description = "With --key, keep the row with the highest value in this column.")
+    private @Nullable String versionColumn;
+
+    @Option(names = "--keep", paramLabel = "first|last", description = "With --key, which of a key's rows to keep.")
+    private @Nullable String keep;
+
+    @Option(
+            names = "--if-not-exists",
+            description =
+                    "Succeed if the table exists already, and leave it as it is. With --key, it must have that key.")
     private boolean ifNotExists;
 
     @Mixin
@@ -72,9 +93,10 @@ final class CreateCommand extends ClientAction {
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
         List<String> transforms = LayoutCommand.termsIn(partitionBy);
-        Supplier<CompletableFuture<Reply.Table>> create = creation(transforms, session, terminal);
+        PrimaryKey.ByName primaryKey = primaryKey();
+        Supplier<CompletableFuture<Reply.Table>> create = creation(transforms, primaryKey, session, terminal);
         Tables.Creation outcome = ifNotExists
-                ? session.await(session.tables().unlessItExists(table, create))
+                ? session.await(session.tables().unlessItExists(table, primaryKey, create))
                 : new Tables.Creation(session.await(create.get()), true);
         var described = Description.of(outcome.table());
         if (outcome.isNew() && described.retention() != null) {
@@ -87,8 +109,18 @@ final class CreateCommand extends ClientAction {
                 (outcome.isNew() ? "Created " + table : table + " exists already") + ".\n\n" + described.columnList());
     }
 
+    private PrimaryKey.@Nullable ByName primaryKey() {
+        try {
+            return PrimaryKey.asked(
+                    key == null ? null : key.stream().map(String::strip).toList(), versionColumn, keep);
+        } catch (TidewaterException e) {
+            throw badUsage(String.valueOf(e.getMessage()));
+        }
+    }
+
     private Supplier<CompletableFuture<Reply.Table>> creation(
-            List<String> transforms, Session session, Terminal terminal) throws IOException {
+            List<String> transforms, PrimaryKey.@Nullable ByName primaryKey, Session session, Terminal terminal)
+            throws IOException {
         if (like != null && columns == null && !Files.exists(like) && TableName.isValid(like.toString())) {
             TableDefinition model = describe(TableName.parse(like.toString()), session);
             Retention retention = model.rules().retention();
@@ -97,10 +129,12 @@ final class CreateCommand extends ClientAction {
                         + " is not copied. To set it, run `tidewater table retention " + table + " "
                         + retention.namedIn(model.schema()).asFlags() + "`.");
             }
-            return () -> session.tables().createLike(table, model, tablets, transforms.isEmpty() ? null : transforms);
+            return () -> session.tables()
+                    .createLike(table, model, tablets, transforms.isEmpty() ? null : transforms, primaryKey);
         }
         Schema schema = schema(terminal);
-        return () -> session.tables().create(table, schema, Objects.requireNonNullElse(tablets, 1), transforms);
+        return () ->
+                session.tables().create(table, schema, Objects.requireNonNullElse(tablets, 1), transforms, primaryKey);
     }
 
     /** A misspelt {@code towns.csv} also reads as a table's name. */

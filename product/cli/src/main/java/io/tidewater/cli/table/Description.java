@@ -2,6 +2,7 @@ package io.tidewater.cli.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidewater.api.table.Activity;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -22,6 +23,8 @@ record Description(
         List<String> sortBy,
         boolean gainsColumns,
         Retention.@Nullable ByName retention,
+        @JsonInclude(JsonInclude.Include.NON_NULL) PrimaryKey.@Nullable ByName primaryKey,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long keepDeletesMillis,
         int schemaId,
         List<Column> columns,
         @Nullable Long snapshotId,
@@ -46,6 +49,10 @@ record Description(
                 table.rules().retention() == null
                         ? null
                         : table.rules().retention().namedIn(table.schema()),
+                table.keyByName(),
+                table.primaryKey() == null || table.primaryKey().keepFirst()
+                        ? null
+                        : table.rules().keepDeletes().toMillis(),
                 table.schemaId(),
                 table.schema().fields().stream()
                         .map(field -> new Column(
@@ -74,6 +81,12 @@ record Description(
                 .row("retention", RetentionFlags.textOf(retention))
                 .row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
+        if (primaryKey != null) {
+            facts.row("key", primaryKey);
+        }
+        if (keepDeletesMillis != null) {
+            facts.row("keeps deletes", RetentionFlags.inWords(keepDeletesMillis));
+        }
         if (stats != null) {
             addTo(facts, stats);
         }

@@ -5,6 +5,7 @@ import io.tidewater.api.text.Words;
 import io.tidewater.server.settings.Kind;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Spec;
 
 /** A retention as it is typed, and as it is told. */
 final class RetentionFlags {
+    static final String UNITS = "in d for days, h for hours, m for minutes or s for seconds, such as 180d";
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -37,20 +40,24 @@ final class RetentionFlags {
         if (off || column == null || keep == null) {
             throw new ParameterException(command.commandLine(), "give --column and --keep, or else --off");
         }
-        // Elsewhere 6M is six minutes. Here it would erase the rows of someone who meant months.
-        if (!keep.matches("\\d{1,9} ?[smhdSHD]")) {
-            throw new ParameterException(
-                    command.commandLine(),
-                    "write --keep in d for days, h for hours, m for minutes or s for seconds, such as 180d");
-        }
-        return new Retention.ByName(column, Kind.DURATION.parser().apply(keep).toMillis());
+        return new Retention.ByName(
+                column,
+                millisIn(keep)
+                        .orElseThrow(() -> new ParameterException(command.commandLine(), "write --keep " + UNITS)));
+    }
+
+    /** Elsewhere 6M is six minutes. Here it would erase the rows of someone who meant months. */
+    static Optional<Long> millisIn(String duration) {
+        return duration.matches("\\d{1,9} ?[smhdSHD]")
+                ? Optional.of(Kind.DURATION.parser().apply(duration).toMillis())
+                : Optional.empty();
     }
 
     static String textOf(Retention.@Nullable ByName retention) {
         return retention == null ? "-" : inWords(retention.keepMillis()) + " by " + retention.column();
     }
 
-    private static String inWords(long millis) {
+    static String inWords(long millis) {
         ChronoUnit unit = Stream.of(ChronoUnit.DAYS, ChronoUnit.HOURS, ChronoUnit.MINUTES, ChronoUnit.SECONDS)
                 .filter(each -> millis % each.getDuration().toMillis() == 0)
                 .findFirst()

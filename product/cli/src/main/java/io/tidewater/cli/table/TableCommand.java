@@ -26,6 +26,7 @@ public final class TableCommand implements Group {
                 LayoutCommand.Partition.class,
                 LayoutCommand.Sort.class,
                 RetentionCommand.class,
+                KeepDeletesCommand.class,
                 DropCommand.class,
                 GiveUpFileCommand.class,
                 LocationsCommand.class);

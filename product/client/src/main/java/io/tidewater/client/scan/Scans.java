@@ -100,7 +100,10 @@ public final class Scans {
     /** The same for a receipt. If its own checkpoint wrote more than a call may carry, no call is tried. */
     public Scan read(Receipt receipt, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
         CheckpointWork work = receipt.work();
-        boolean mayFit = work == null || work.bytes() <= Call.ScanTable.MOST_STORED_BYTES || request.where() != null;
+        boolean mayFit = work == null
+                || work.bytes() <= Call.ScanTable.MOST_STORED_BYTES
+                || request.where() != null
+                || request.key() != null;
         return read(receipt.table(), PinnedName.idOf(receipt), request, mayFit, await);
     }
 

@@ -46,32 +46,88 @@ public final class Tables {
         return caller.call(new Call.CreateTable(table, Ids.draw(scheduler), schema, tablets, partitionBy));
     }
 
-    /** The same for a table with a primary key. Nodes refuse it for now. */
+    /** The same for a table with a primary key. */
     public CompletableFuture<Reply.Table> create(
             TableName table, Schema schema, List<String> partitionBy, PrimaryKey.ByName key) {
-        return caller.call(
-                new Call.CreateTable(table, Ids.draw(scheduler), schema, 1, partitionBy, null, null, null, key));
+        return create(table, schema, 1, partitionBy, key);
+    }
+
+    /** The same for either kind of table. One with a key is refused unless it has one tablet. */
+    public CompletableFuture<Reply.Table> create(
+            TableName table, Schema schema, int tablets, List<String> partitionBy, PrimaryKey.@Nullable ByName key) {
+        return create(
+                new Call.CreateTable(table, Ids.draw(scheduler), schema, tablets, partitionBy, null, null, null, key));
+    }
+
+    /** A node of release 0.4 ignores the key. The table that it makes would keep every row, so it is dropped again. */
+    public CompletableFuture<Reply.Table> create(Call.CreateTable call) {
+        if (call.primaryKey() == null) {
+            return caller.call(call);
+        }
+        return Operation.run(
+                caller,
+                operation -> operation.call(call).thenCompose(made -> {
+                    if (made.definition().primaryKey() != null) {
+                        return Futures.completed(made);
+                    }
+                    return operation
+                            .call(new Call.DropTable(call.table(), call.tableId()))
+                            .thenApply(dropped -> {
+                                throw new TidewaterException(
+                                        ErrorCode.BAD_REQUEST,
+                                        "a primary key needs every node to run release 0.5 or later");
+                            });
+                }));
     }
 
     /** Creates an empty table with another's columns, key and rules, and with its tablets and partitioning unless others are given. */
     public CompletableFuture<Reply.Table> createLike(
             TableName table, TableDefinition model, @Nullable Integer tablets, @Nullable List<String> partitionBy) {
-        return caller.call(new Call.CreateTable(
+        return createLike(table, model, tablets, partitionBy, null);
+    }
+
+    /** The same, with this key if one is given. */
+    public CompletableFuture<Reply.Table> createLike(
+            TableName table,
+            TableDefinition model,
+            @Nullable Integer tablets,
+            @Nullable List<String> partitionBy,
+            PrimaryKey.@Nullable ByName key) {
+        return create(new Call.CreateTable(
                 table,
                 Ids.draw(scheduler),
                 model.schema(),
-                Objects.requireNonNullElse(tablets, model.tablets()),
+                Objects.requireNonNullElse(tablets, key == null ? model.tablets() : 1),
                 Objects.requireNonNullElse(partitionBy, model.partitionBy()),
                 model.rules(),
                 null,
                 null,
-                model.primaryKey() == null ? null : model.primaryKey().namedIn(model.schema())));
+                key == null ? model.keyByName() : key));
     }
 
     /** Gives what {@code create} makes, or else the table that has the name, as it is. */
     public CompletableFuture<Creation> unlessItExists(
             TableName table, Supplier<CompletableFuture<Reply.Table>> create) {
         return Operation.run(caller, operation -> unlessItExists(operation, table, create));
+    }
+
+    /** The same, but if a key is given, a table that exists without just that key fails as {@code table_exists}. */
+    public CompletableFuture<Creation> unlessItExists(
+            TableName table, PrimaryKey.@Nullable ByName key, Supplier<CompletableFuture<Reply.Table>> create) {
+        return Operation.run(
+                caller,
+                operation -> unlessItExists(operation, table, create).thenApply(creation -> {
+                    TableDefinition found = creation.table().definition();
+                    if (key == null || key.isOf(found)) {
+                        return creation;
+                    }
+                    PrimaryKey.ByName own = found.keyByName();
+                    throw new TidewaterException(
+                            ErrorCode.TABLE_EXISTS,
+                            "table \"" + table + "\" already exists, with "
+                                    + (own == null ? "no key" : "the key " + own) + " and not " + key
+                                    + ". A table's key cannot change");
+                }));
     }
 
     private static CompletableFuture<Creation> unlessItExists(

@@ -31,7 +31,7 @@ public final class ChangeScans {
                     "changes needs a table with a primary key, and " + table.name() + " has none. Use since alone");
             return;
         }
-        if (key.keepFirst() || request.since() == null) {
+        if (key.keepFirst() || (request.since() == null && !request.changes())) {
             return;
         }
         require(

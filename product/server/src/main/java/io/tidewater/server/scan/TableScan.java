@@ -73,7 +73,8 @@ final class TableScan {
         this.lease = lease;
         Schema all = plan.table().schema();
         this.schema = request.columns() == null ? all : all.select(request.columns());
-        this.filter = request.where() == null ? null : Filter.parse(request.where(), all);
+        String where = request.filterIn(plan.table());
+        this.filter = where == null ? null : Filter.parse(where, all);
         this.limit = Objects.requireNonNullElse(request.limit(), Long.MAX_VALUE);
         ChangeScans.check(plan.table(), request, schema, filter);
         if (schema.size() == 0) {

@@ -8,6 +8,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -44,6 +45,9 @@ public final class TablesApi {
             @Nullable TableName like,
             @Nullable Integer tablets,
             @Nullable List<String> partitionBy,
+            @Nullable List<String> key,
+            @Nullable String versionColumn,
+            @Nullable String keep,
             boolean ifNotExists) {}
 
     /** Has one field that names a change, with the {@code type} or the new name if that needs one. */
@@ -57,6 +61,7 @@ public final class TablesApi {
             boolean clearRetention,
             @Nullable Boolean allowReplace,
             @Nullable Boolean gainColumns,
+            @Nullable Long keepDeletesMillis,
             @Nullable List<String> sortBy,
             @Nullable List<String> partitionBy,
             @Nullable String type,
@@ -93,6 +98,9 @@ public final class TablesApi {
             if (gainColumns != null) {
                 changes.add(new DefinitionChange.GainColumns(gainColumns));
             }
+            if (keepDeletesMillis != null) {
+                changes.add(new DefinitionChange.KeepDeletes(keepDeletesMillis));
+            }
             return changes;
         }
     }
@@ -121,15 +129,17 @@ public final class TablesApi {
     private Answer create(Exchange exchange) {
         exchange.parameters().only();
         NewTable wanted = StrictReader.JSON.read(exchange.takeBody(), NewTable.class);
-        Supplier<CompletableFuture<Reply.Table>> create = creationOf(wanted, exchange);
+        PrimaryKey.ByName key = PrimaryKey.asked(wanted.key(), wanted.versionColumn(), wanted.keep());
+        Supplier<CompletableFuture<Reply.Table>> create = creationOf(wanted, key, exchange);
         if (!wanted.ifNotExists()) {
             return Answer.json(201, exchange.await(create.get()));
         }
-        Tables.Creation outcome = exchange.await(client.tables(exchange).unlessItExists(wanted.table(), create));
+        Tables.Creation outcome = exchange.await(client.tables(exchange).unlessItExists(wanted.table(), key, create));
         return Answer.json(outcome.isNew() ? 201 : 200, outcome.table());
     }
 
-    private Supplier<CompletableFuture<Reply.Table>> creationOf(NewTable wanted, Exchange exchange) {
+    private Supplier<CompletableFuture<Reply.Table>> creationOf(
+            NewTable wanted, PrimaryKey.@Nullable ByName key, Exchange exchange) {
         if (Stream.of(wanted.columns(), wanted.schema(), wanted.like())
                         .filter(Objects::nonNull)
                         .count()
@@ -140,7 +150,7 @@ public final class TablesApi {
         if (wanted.like() != null) {
             TableDefinition model =
                     exchange.await(tables.describe(wanted.like())).definition();
-            return () -> tables.createLike(wanted.table(), model, wanted.tablets(), wanted.partitionBy());
+            return () -> tables.createLike(wanted.table(), model, wanted.tablets(), wanted.partitionBy(), key);
         }
         Schema schema =
                 wanted.columns() != null ? Schema.parse(wanted.columns()) : Objects.requireNonNull(wanted.schema());
@@ -148,7 +158,8 @@ public final class TablesApi {
                 wanted.table(),
                 schema,
                 requireNonNullElse(wanted.tablets(), 1),
-                requireNonNullElse(wanted.partitionBy(), List.of()));
+                requireNonNullElse(wanted.partitionBy(), List.of()),
+                key);
     }
 
     private Answer list(Exchange exchange) {
