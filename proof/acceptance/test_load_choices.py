@@ -485,7 +485,7 @@ def test_but_backslashes_that_are_text_are_loaded(cluster: Cluster) -> None:
 
     assert loaded(SPARKS, [r"a\\b", r'"a\b,c"', r'"[""a\\b""]"']) == [r"a\\b", r"a\b,c", r'["a\\b"]']
     assert loaded(SPARKS, [r'"a\\b,c"'], "--quoting", "csv") == [r"a\\b,c"]
-    assert loaded("x.csv", [r'"a\\b,c"', r"C:\temp"]) == [r"a\\b,c", r"C:\temp"]
+    assert loaded("x.csv", [r'"a\\b,c"', r"C:\logs"]) == [r"a\\b,c", r"C:\logs"]
     place("y.csv").write_text('id,t\n0,"a\\\\b,c"\n')
     assert "--quoting escaped" in refusal(cluster, "y.csv", columns="id long, t string")
 

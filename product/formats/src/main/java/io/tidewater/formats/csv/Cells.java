@@ -103,38 +103,20 @@ final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
     }
 
     /**
-     * Whether an export with escapes cannot have this value. It would have doubled the backslash in a path such as {@code C:\temp}
-     * and any that starts no escape, and would have put one before a quote between quotes.
+     * Whether an export with escapes cannot have this value. It would have doubled a backslash that starts no escape, and would
+     * have put one before a quote between quotes. {@code C:\temp} shows nothing, since it is spelt like a label and an escaped tab.
      */
     boolean isUnlikeAnExport(int cell) {
         int from = from(cell);
         int to = to(cell);
         for (int at = from; at < to; at++) {
             if (text[at] == '\\') {
-                return followsDrive(at, from, to)
-                        || !(isDatabaseNull(cell) || mayHaveDatabaseEscapes(cell) || mayHaveQuotedEscapes(cell));
+                return !(isDatabaseNull(cell) || mayHaveDatabaseEscapes(cell) || mayHaveQuotedEscapes(cell));
             } else if (text[at] == '"' && quoted[cell]) {
                 return true;
             }
         }
         return false;
-    }
-
-    /**
-     * Whether the backslash at this place follows a drive's letter, as in {@code cannot open C:\temp}. A label before an escape looks
-     * much the same, as in {@code Q:\nwhy} or {@code Plan B:\tgo}, and must not pass for a drive.
-     */
-    private boolean followsDrive(int at, int from, int to) {
-        int letter = at - 2;
-        char next = at + 1 < to ? text[at + 1] : ' ';
-        if (letter < from || text[at - 1] != ':' || next == '\\') {
-            return false;
-        } else if (next == 'n' || next == 'r') {
-            return letter == from && "CDcd".indexOf(text[letter]) >= 0;
-        }
-        return letter == from
-                ? Character.isLetter(text[letter])
-                : text[letter] >= 'C' && text[letter] <= 'Z' && !Character.isLetterOrDigit(text[letter - 1]);
     }
 
     boolean spansLines() {
