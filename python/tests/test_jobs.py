@@ -4,10 +4,10 @@ import sys
 import uuid
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from typing import Any
 
 import duckdb
 import pytest
-from conftest import known
 
 import tidewater
 from tidewater import ErrorCode, JobOutput, TidewaterError
@@ -145,11 +145,27 @@ def test_a_run_cannot_commit_past_rows_that_it_has_not_read(
     assert line.outputs() == [[1], []]
 
 
-@known("any append after to_duckdb counts as the use of its rows")
-def test_a_run_cannot_commit_past_a_failed_query_by_appending_something_else(line: Pipeline) -> None:
+@pytest.mark.parametrize("other", [lambda: [{"id": 7}], lambda: duckdb.sql("select 7::bigint as id")])
+def test_a_run_cannot_commit_past_a_failed_query_by_appending_something_else(
+    line: Pipeline, other: Callable[[], Any]
+) -> None:
     with pytest.raises(TidewaterError, match="mark_read"), line.open() as job:
         fail_in_duckdb(job.new_rows(line["a"]))
-        job.append(line["x"], [{"id": 7}])
+        job.append(line["x"], other())
+
+
+@pytest.mark.parametrize(
+    ("query", "result"),
+    [("select count(*) as id from new", [1]), ("select id from new where id < -5", []), ("from new", [1])],
+)
+def test_a_query_that_the_job_appends_has_read_its_sources(line: Pipeline, query: str, result: list[int]) -> None:
+    with line.open() as job:
+        new = job.new_rows(line["a"], ["id"]).to_duckdb()
+        new.fetchall()
+        job.append(line["x"], duckdb.sql(query))
+    with line.open() as job:
+        assert job.new_rows(line["a"]).count() == 0
+    assert line.outputs()[0] == result
 
 
 def test_a_count_with_another_filter_needs_a_mark_which_may_come_first(line: Pipeline) -> None:

@@ -47,6 +47,15 @@ A skipped replay now saves its run, so only the first write of a run can be a re
 | four hexadecimal digits in a request | Refused, as in a file. A program that posts three random bytes as Base64 meets this once in 140 times, and must say `binary=base64`. The history check is such a program, and now draws again |
 | a column of values like `\x0012` | Refused, unless one value is none that DuckDB prints, or the user has called the file a text export |
 
+## Two guesses that outlived those fixes
+
+A second independent model-run test lost rows through both compromises above, so both guesses are gone.
+
+| guess | what replaced it | the price |
+| --- | --- | --- |
+| Any append after `to_duckdb` shows that the query worked | The appended object must be the relation, and DuckDB must open the scan's files while the job runs it. We also weighed an empty Arrow stream in a union as a witness of the end, but an operator after an aggregate can still fail unseen | A job that calls `df()` and appends the frame is refused until it calls `mark_read` |
+| A drive's letter before a backslash shows a path | Nothing. Twice we narrowed which letters count, and each time a label such as `Q:` before an escaped tab got through | A file in which *every* backslash starts an escape, as in `C:\temp`, needs `--quoting csv`. One `C:\Users` anywhere in it still settles the doubt |
+
 ## Very late uploads
 
 The ledger used to forget an ended epoch after a day, and an owner's abandoned number after five minutes. An upload that landed later stayed for ever, with rows that may have been erased.

@@ -31,8 +31,6 @@ _PROTOCOL = "tidewater"
 # DuckDB guesses at a footer's length. With this much before the footer, its guess fetches no column.
 _PADDING_BYTES = 256 << 10
 
-# Thrift's types.
-
 
 def relation_of(
     session: Session, table: str, request: Message, connection: duckdb.DuckDBPyConnection | None, last_read: LastRead
@@ -51,6 +49,7 @@ def relation_of(
     db = connection or duckdb.default_connection()
     others = pa.Table.from_batches(batches, reading.schema)
     if not files:
+        last_read.ended = True
         return in_duckdb(others, db)
     # DuckDB holds the table for as long as any relation or view uses it, and so the files last just as long.
     finalize(others, files.clear).atexit = False  # type: ignore[misc]
@@ -114,6 +113,11 @@ class _File:
         footer = part.size - self._chunks[-1].stop
         disk.write(self._start, part.data[:-footer] or MAGIC)
         disk.write(self._start + self.size - footer, part.data[-footer:])
+
+    def open(self) -> "_Opened":
+        with self._lock:
+            self._last_read.opened_in_duckdb += 1
+        return _Opened(self)
 
     def read(self, start: int, end: int) -> bytes:
         self._session.check_may_wait()
@@ -185,7 +189,7 @@ class _FileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return datetime.fromtimestamp(0, UTC)
 
     def _open(self, path: str, **_: Any) -> _Opened:
-        return _Opened(_files[self.unstrip_protocol(path)])
+        return _files[self.unstrip_protocol(path)].open()
 
 
 _files: WeakValueDictionary[str, _File] = WeakValueDictionary()

@@ -39,12 +39,13 @@ def quoted(schema: pa.Schema) -> list[str]:
 class LastRead:
     """How far a scan has been read, which tells a job whether it may move past the scan's rows.
 
-    `failed` is about the last read. `ended` says that some read has given its last row, and `in_duckdb` that DuckDB has
-    been given the rows to read as it needs them.
+    `failed` is about the last read. `ended` says that some read has given its last row. `opened_in_duckdb` grows with
+    each query that uses the scan's files.
     """
 
     def __init__(self) -> None:
-        self.failed = self.ended = self.in_duckdb = False
+        self.failed = self.ended = False
+        self.opened_in_duckdb = 0
 
     def begun(self) -> Self:
         self.failed = False

@@ -133,9 +133,7 @@ class Scan:
             from ._duckdb import relation_of
 
             with self._last_read.begun():
-                relation = relation_of(self._note_read(), self.table, self.request, connection, self._last_read)
-            self._last_read.in_duckdb = True
-            return relation
+                return relation_of(self._note_read(), self.table, self.request, connection, self._last_read)
         return in_duckdb(self.to_arrow(), connection)
 
     def count(self) -> int:

@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import chain
 from typing import NoReturn, Self
 
 from .._errors import ErrorCode, TidewaterError
@@ -189,8 +191,8 @@ class Job:
         with self._step("an append has failed"):
             if table not in self._own:
                 self._own[table] = self._new_part(table)
-            self._own[table].append(rows)
-            self._note_output()
+            with self._noting_sources_of(rows):
+                self._own[table].append(rows)
 
     def append_parts(self, table: str, parts: Iterable[str]) -> None:
         """Adds the parts that `stage` gave, in any process."""
@@ -198,13 +200,16 @@ class Job:
             self._parts.setdefault(table, []).extend(
                 [Part.parse(text) for text in ([parts] if isinstance(parts, str) else parts)]
             )
-            self._note_output()
 
-    def _note_output(self) -> None:
-        """Nothing shows when DuckDB has read all that it needs, except that the job goes on to store a result."""
-        for scans in self._scans():
-            for scan in scans:
-                scan._last_read.ended |= scan._last_read.in_duckdb
+    @contextmanager
+    def _noting_sources_of(self, rows: object) -> Iterator[None]:
+        """DuckDB tells nobody how a query ended. So a query has read a scan only if the job ran it to its end."""
+        duckdb = sys.modules.get("duckdb")
+        scans = self._scans() if duckdb and isinstance(rows, duckdb.DuckDBPyRelation) else []
+        before = [(scan._last_read, scan._last_read.opened_in_duckdb) for scan in chain.from_iterable(scans)]
+        yield
+        for read, opened in before:
+            read.ended |= read.opened_in_duckdb > opened
 
     def _scans(self) -> list[list[Scan]]:
         return [scans for by_filter in self._read.values() for scans in by_filter.values()]
@@ -217,7 +222,9 @@ class Job:
         elif table not in self._marked and not any(scan._last_read.ended for scan in scans) and scans[-1].count():
             passing = f" that pass {where}" if (where := scans[-1].request["where"]) else ""
             why = f"it has not read all the new rows of {table}{passing}, and a commit would skip them for good"
-            why += ". Read them to the end, or call mark_read"
+            queried = any(scan._last_read.opened_in_duckdb for scan in scans)
+            why += ". Append the DuckDB relation itself" if queried else ". Read them to the end"
+            why += ", or call mark_read"
         else:
             return
         raise TidewaterError(ErrorCode.BAD_REQUEST, f"{self} stored nothing: {why}")
