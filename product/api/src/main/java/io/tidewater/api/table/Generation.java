@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.rows.Varint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,6 +26,18 @@ public record Generation(
     public record LoggedRows(long position, int schemaId, ByteBuffer batch) {
         /** In place of a schema id, for batches that a snapshot has left out. The buffer holds only their count of rows. */
         public static final int LEFT_OUT = -1;
+
+        /** What stands for batches with so many rows. A count that no batch could have takes several. */
+        public static List<LoggedRows> standIns(long position, long rows) {
+            var counts = new ArrayList<LoggedRows>(1);
+            for (long left = rows; left > 0; left -= Integer.MAX_VALUE) {
+                int count = (int) Math.min(left, Integer.MAX_VALUE);
+                var bare = new byte[Varint.sizeOf(count)];
+                Varint.write(count, bare, 0);
+                counts.add(new LoggedRows(position, LEFT_OUT, ByteBuffer.wrap(bare)));
+            }
+            return counts;
+        }
 
         public boolean leftOut() {
             return schemaId == LEFT_OUT;

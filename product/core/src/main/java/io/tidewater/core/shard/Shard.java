@@ -65,6 +65,7 @@ import io.tidewater.core.shard.publish.OwnCheckpoints;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.publish.SchemaRewrites;
 import io.tidewater.core.shard.state.ShardState;
+import io.tidewater.core.shard.state.SlabPool;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
 import java.time.Duration;
@@ -204,9 +205,9 @@ public final class Shard {
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
-    public static Replay<ShardState> replay(Environment env, int roots, Replay.Pacer pacer) {
+    public static Replay<ShardState> replay(Environment env, SlabPool slabs, int roots, Replay.Pacer pacer) {
         return new Replay<>(
-                ShardState::new,
+                saved -> new ShardState(saved, slabs),
                 env.store(),
                 env.background(),
                 roots,

@@ -8,7 +8,6 @@ import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.table.Generation.PackRange;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A {@link Generation} as it is stored. */
@@ -22,7 +21,11 @@ public record SavedGeneration(
     /** {@link LoggedRows} as they are stored. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"position", "schema_id", "batch"})
-    public record SavedRows(long position, int schemaId, ByteBuffer batch) {}
+    public record SavedRows(long position, int schemaId, ByteBuffer batch) {
+        static SavedRows of(LoggedRows rows) {
+            return new SavedRows(rows.position(), rows.schemaId(), rows.batch());
+        }
+    }
 
     /** The batches are converted when they are read, so that a snapshot costs the loop nothing for each. */
     public static SavedGeneration of(Generation generation) {
@@ -33,8 +36,7 @@ public record SavedGeneration(
         var logged = new AbstractList<SavedRows>() {
             @Override
             public SavedRows get(int index) {
-                LoggedRows rows = batches.get(index);
-                return new SavedRows(rows.position(), rows.schemaId(), rows.batch());
+                return SavedRows.of(batches.get(index));
             }
 
             @Override
@@ -65,21 +67,20 @@ public record SavedGeneration(
                         .toList());
     }
 
-    /**
-     * With one entry in place of the batches that are only in the log: their count of rows, at the last one's position.
-     * A count that no batch could have takes several.
-     */
+    /** With their count of rows in place of the batches that are only in the log, at the last one's position. */
     SavedGeneration withoutRows() {
-        var leftOut = new ArrayList<SavedRows>();
         long all = logged.stream()
                 .mapToLong(saved -> Varint.read(saved.batch().duplicate()))
                 .sum();
-        for (long left = all; left > 0; left -= Integer.MAX_VALUE) {
-            int count = (int) Math.min(left, Integer.MAX_VALUE);
-            var bare = new byte[Varint.sizeOf(count)];
-            Varint.write(count, bare, 0);
-            leftOut.add(new SavedRows(logged.getLast().position(), LoggedRows.LEFT_OUT, ByteBuffer.wrap(bare)));
-        }
-        return new SavedGeneration(number, rows, bytes, openedAtMillis, packed, List.copyOf(leftOut));
+        List<LoggedRows> leftOut = logged.isEmpty()
+                ? List.of()
+                : LoggedRows.standIns(logged.getLast().position(), all);
+        return new SavedGeneration(
+                number,
+                rows,
+                bytes,
+                openedAtMillis,
+                packed,
+                leftOut.stream().map(SavedRows::of).toList());
     }
 }

@@ -111,7 +111,7 @@ public final class StatsCalls {
                     merge.files().stream().mapToLong(DataFile::sizeBytes).sum(),
                     lastWrite == null ? 0 : now - lastWrite));
         }
-        for (Generation rows : tablet.generations().unmerged()) {
+        for (Generation rows : tablet.generations().unmergedWithoutRows()) {
             pending.add(new Pending(rows.number(), rows.rows(), rows.bytes(), now - rows.openedAtMillis()));
         }
         ActiveTablets.Meter meter = tablet.meter();

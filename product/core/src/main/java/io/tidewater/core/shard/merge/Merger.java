@@ -312,7 +312,7 @@ public final class Merger {
 
         void prefetch() {
             prefetchBase();
-            reader.begin(GenerationReader.rangesOf(tablet.generations().unmerged()));
+            reader.begin(GenerationReader.rangesOf(tablet.generations().unmergedWithoutRows()));
         }
 
         private void prefetchBase() {

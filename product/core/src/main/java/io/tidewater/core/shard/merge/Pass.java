@@ -14,6 +14,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.MergePublisher;
+import io.tidewater.core.shard.state.RowLoan;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Pass {
     private final long askedNanos;
 
     private final List<Generation> generations;
+    private final RowLoan loan = new RowLoan();
     private final PassFiles output;
 
     Pass(
@@ -49,7 +51,7 @@ final class Pass {
         long last =
                 Math.min(through, tablet.cuts().lastBeside(tablet.generations().mergedThrough() + 1));
         long bytes = 0;
-        for (Generation generation : tablet.generations().unmerged()) {
+        for (Generation generation : tablet.generations().unmerged(loan)) {
             bytes += generation.bytes();
             if (generation.number() > last || (bytes > context.settings().passBytes() && !generations.isEmpty())) {
                 break;
@@ -65,6 +67,7 @@ final class Pass {
                 .withUploadId(
                         tablet.definition(),
                         uploadId -> output.make(uploadId.keyPrefix(), worker).thenCompose(files -> {
+                            loan.end();
                             encoded.run();
                             return commit(files, uploadId.number(), worker);
                         }));

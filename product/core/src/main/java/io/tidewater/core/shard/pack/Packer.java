@@ -15,6 +15,7 @@ import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.RowLoan;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
@@ -134,14 +135,13 @@ public final class Packer {
 
     private CompletableFuture<Void> packAll() {
         // Every row in this state is about to be packed, so the snapshot need hold none of them.
-        CompletableFuture<Snapshot> state = Futures.supplyAsync(shardState.snapshot()::withoutRows, pool.slices(due()));
+        Snapshot state = shardState.snapshotWithoutRows();
         var tablets = new ArrayDeque<>(shardState.tablets());
         Due latest = due();
         return Futures.allOf(IntStream.range(0, PACKS_AT_ONCE)
                         .mapToObj(_ -> packNext(tablets, latest))
                         .toArray(CompletableFuture[]::new))
-                .thenCompose(_ -> context.resume(state))
-                .thenAccept(this::save);
+                .thenRun(() -> save(state));
     }
 
     private CompletableFuture<Void> packIfDue() {
@@ -206,31 +206,23 @@ public final class Packer {
             return context.resume(env.loop().sleep(LOOK_AGAIN)).thenCompose(_ -> packNext(tablets, latest));
         }
         var sources = new ArrayList<PackBuilder.Source>();
+        var loan = new RowLoan();
         long room = Math.max(1, context.settings().memoryBytes() / PACKS_IN_MEMORY);
         while (room > 0 && !tablets.isEmpty()) {
             Tablet tablet = tablets.remove();
             room -= tablet.generations().loggedBytes();
-            addSources(tablet, sources);
+            addSources(tablet, loan, sources);
         }
         if (sources.isEmpty()) {
             return Futures.done();
         }
         long through = shardState.position();
-        return PackWriter.write(
-                        context,
-                        sources,
-                        pool,
-                        due(),
-                        pack -> context.log()
-                                .commit(
-                                        new LogRecord.Packed(
-                                                pack.key(),
-                                                pack.upload(),
-                                                pack.sizeBytes(),
-                                                through,
-                                                List.of(),
-                                                pack.entries()),
-                                        ShardLog.Pace.GATHER))
+        return PackWriter.write(context, sources, pool, due(), pack -> {
+                    loan.end();
+                    var packed = new LogRecord.Packed(
+                            pack.key(), pack.upload(), pack.sizeBytes(), through, List.of(), pack.entries());
+                    return context.log().commit(packed, ShardLog.Pace.GATHER);
+                })
                 .thenCompose(_ -> packNext(tablets, latest));
     }
 
@@ -248,8 +240,8 @@ public final class Packer {
         return env.loop().nanoTime() - calmNanos;
     }
 
-    private void addSources(Tablet tablet, List<PackBuilder.Source> sources) {
-        for (Generation generation : tablet.generations().unmerged()) {
+    private void addSources(Tablet tablet, RowLoan loan, List<PackBuilder.Source> sources) {
+        for (Generation generation : tablet.generations().unmerged(loan)) {
             if (!generation.logged().isEmpty()) {
                 sources.add(new PackBuilder.Source(
                         tablet.ref(), tablet.definition(), generation.number(), generation.logged()));

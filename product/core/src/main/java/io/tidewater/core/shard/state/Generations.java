@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * merge, and its rows count as open.
  */
 public final class Generations {
+    /** The loop copies this much in about a millisecond. */
+    private static final int MOST_COPIED_BYTES = 4 << 20;
+
     private static final class Unmerged {
         final long openedAtMillis;
         final List<PackRange> packed = new ArrayList<>();
@@ -65,7 +69,7 @@ public final class Generations {
             var restored = new Unmerged(generation.openedAtMillis());
             restored.rows = generation.rows();
             restored.bytes = generation.bytes();
-            generation.logged().forEach(rows -> restored.logged.add(rows.position(), rows.schemaId(), rows.batch()));
+            generation.logged().forEach(restored.logged::add);
             generation.packed().forEach(range -> restored.packed.add(packReferences.use(range)));
             unmerged.add(restored);
             account(restored.bytes, restored.logged.sizeBytes());
@@ -129,26 +133,41 @@ public final class Generations {
 
     /** Whether a snapshot has left out rows that no record since has packed or merged. */
     boolean lacksRows() {
-        return !unmerged.isEmpty()
-                && unmerged.stream()
-                        .map(generation -> generation.logged.view())
-                        .anyMatch(
-                                logged -> !logged.isEmpty() && logged.getFirst().leftOut());
+        return unmerged.stream().anyMatch(generation -> generation.logged.lacksRows());
     }
 
     /** See {@link Reconciler}. */
     void forgetMissingRows() {
         for (Unmerged generation : unmerged) {
-            generation.rows -= generation.logged.view().stream()
-                    .takeWhile(LoggedRows::leftOut)
-                    .mapToLong(LoggedRows::rowCount)
-                    .sum();
-            account(0, -generation.logged.removeWhile(LoggedRows::leftOut));
+            long rowsBefore = generation.logged.rows();
+            long bytesBefore = generation.logged.sizeBytes();
+            generation.logged.removeLeftOut();
+            generation.rows += generation.logged.rows() - rowsBefore;
+            account(0, generation.logged.sizeBytes() - bytesBefore);
         }
     }
 
-    /** Copies of the unmerged generations, which other threads may read. */
+    /** Copies of the unmerged generations, which other threads may read until the loan ends. */
+    public List<Generation> unmerged(RowLoan loan) {
+        return unmergedWith(batches -> batches.view(loan));
+    }
+
+    /** The same for ever. The slabs of their rows are then never used again, so a node should seldom ask. */
     public List<Generation> unmerged() {
+        return unmerged(new RowLoan());
+    }
+
+    /** The same for a reader that cannot say when it has ended. Copying a few rows costs less than giving up their slabs. */
+    List<Generation> unmergedForAScan() {
+        return loggedBytes <= MOST_COPIED_BYTES ? unmergedWith(LoggedBatches::copy) : unmerged();
+    }
+
+    /** The same with only a count in place of the logged rows, as a stored snapshot has them. */
+    public List<Generation> unmergedWithoutRows() {
+        return unmergedWith(LoggedBatches::leftOut);
+    }
+
+    private List<Generation> unmergedWith(Function<LoggedBatches, List<LoggedRows>> logged) {
         var copies = new ArrayList<Generation>(unmerged.size());
         long number = mergedThrough();
         for (Unmerged generation : unmerged) {
@@ -158,7 +177,7 @@ public final class Generations {
                     generation.bytes,
                     generation.openedAtMillis,
                     List.copyOf(generation.packed),
-                    generation.logged.view()));
+                    logged.apply(generation.logged)));
         }
         return copies;
     }
@@ -166,15 +185,14 @@ public final class Generations {
     /** Adds the rows of an append in the log object at this position. */
     void add(LogRecord.Append append, ByteBuffer batch, long position, long atMillis) {
         int size = batch.remaining();
-        grow(append.rows(), size, atMillis).logged.add(position, append.schemaId(), packReferences.keep(batch));
+        packReferences.keep(
+                batch, grow(append.rows(), size, atMillis).logged, position, append.schemaId(), append.rows());
         account(size, size);
     }
 
     void add(LogRecord.Uploaded batch, long atMillis) {
         Unmerged before = findOpen();
-        if (Boolean.TRUE.equals(batch.inOrder())
-                && before != null
-                && !before.logged.view().isEmpty()) {
+        if (Boolean.TRUE.equals(batch.inOrder()) && before != null && !before.logged.isEmpty()) {
             undueBytes += before.bytes;
             openNext();
         }
@@ -245,7 +263,9 @@ public final class Generations {
             }
         }
         generation.packed.add(place, packReferences.use(range));
-        account(0, -generation.logged.removeWhile(batch -> batch.position() <= pack.through()));
+        long before = generation.logged.sizeBytes();
+        generation.logged.removeThrough(pack.through());
+        account(0, generation.logged.sizeBytes() - before);
     }
 
     /** Forgets generations that the base table holds although this log has lost their merges. See {@link Reconciler}. */
@@ -283,6 +303,7 @@ public final class Generations {
         for (Unmerged generation : generations) {
             generation.packed.forEach(packReferences::release);
             account(-generation.bytes, -generation.logged.sizeBytes());
+            generation.logged.clear();
         }
         generations.clear();
         filling = null;

@@ -24,11 +24,12 @@ public final class PackReferences {
     private final String ownUploads;
     private final Garbage garbage;
     private final Map<String, Use> packs = new LinkedHashMap<>();
-    private final Slabs slabs = new Slabs();
+    private final Slabs slabs;
     private long unmergedBytes;
     private long loggedBytes;
 
-    PackReferences(ShardId shard, Garbage garbage) {
+    PackReferences(ShardId shard, Garbage garbage, SlabPool pool) {
+        this.slabs = new Slabs(pool);
         this.ownUploads = Keys.uploadsOf(shard);
         this.garbage = garbage;
     }
@@ -93,8 +94,9 @@ public final class PackReferences {
         }
     }
 
-    ByteBuffer keep(ByteBuffer batch) {
-        return slabs.keep(batch, loggedBytes);
+    /** Finds room for a batch, and adds it to a generation's. */
+    void keep(ByteBuffer batch, LoggedBatches batches, long position, int schemaId, int rows) {
+        slabs.keep(batch, loggedBytes, batches, position, schemaId, rows);
     }
 
     private Use useOf(String key) {

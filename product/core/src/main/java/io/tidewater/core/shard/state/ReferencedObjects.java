@@ -23,7 +23,7 @@ public final class ReferencedObjects {
     public static Stream<String> packsOf(Tablet tablet) {
         return tablet.isDropped()
                 ? Stream.empty()
-                : tablet.generations().unmerged().stream()
+                : tablet.generations().unmergedWithoutRows().stream()
                         .flatMap(generation -> generation.packed().stream())
                         .map(Generation.PackRange::key);
     }

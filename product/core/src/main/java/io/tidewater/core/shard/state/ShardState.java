@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,10 @@ public final class ShardState implements LogState {
     private long namespaceChanges;
 
     public ShardState(Snapshot saved) {
+        this(saved, new SlabPool());
+    }
+
+    public ShardState(Snapshot saved, SlabPool slabs) {
         shard = saved.shard();
         incarnation = saved.incarnation();
         position = saved.position();
@@ -118,7 +123,7 @@ public final class ShardState implements LogState {
         inheritedPacks = new ArrayList<>(saved.inheritedPacks());
         garbage = new Garbage(saved.garbagePacks(), saved.garbageFiles());
         ledger = new UploadLedger(saved.uploads());
-        packReferences = new PackReferences(shard, garbage);
+        packReferences = new PackReferences(shard, garbage, slabs);
         tabletRecords = new TabletRecords(this, schemas);
         saved.packs().forEach(packReferences::add);
         saved.tablets().forEach(tablet -> add(Tablet.restore(tablet, saved.schemas(), packReferences)));
@@ -128,9 +133,19 @@ public final class ShardState implements LogState {
 
     @Override
     public Snapshot snapshot() {
+        return snapshotWith(Generations::unmerged);
+    }
+
+    /** The same as {@link Snapshot#withoutRows}, but it reads no rows. */
+    public Snapshot snapshotWithoutRows() {
+        return snapshotWith(Generations::unmergedWithoutRows);
+    }
+
+    private Snapshot snapshotWith(Function<Generations, List<Generation>> unmerged) {
         var indexes = new LinkedHashMap<Schema, Integer>();
-        List<SavedTablet> saved =
-                tablets.values().stream().map(tablet -> tablet.save(indexes)).toList();
+        List<SavedTablet> saved = tablets.values().stream()
+                .map(tablet -> tablet.save(indexes, unmerged.apply(tablet.generations())))
+                .toList();
         return new Snapshot(
                 shard,
                 position,

@@ -2,44 +2,54 @@ package io.tidewater.core.shard.state;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where a busy shard keeps its logged batches. They live for seconds, so as small arrays each would be copied during a
- * pause of the collector, which leaves very large arrays where they are.
+ * Chooses where a shard keeps each logged batch. Batches live for seconds, so as small arrays each would be copied during a pause of the
+ * collector. A busy shard therefore fills one large {@link Slab} after another, which the collector leaves where they are.
  */
 final class Slabs {
-    /** With its header it fills whole regions of the heap. */
-    private static final int SLAB_BYTES = (8 << 20) - 64;
+    /** A shard that holds less than this fraction of a slab is not worth one, and a larger batch would waste the end of one. */
+    private static final int SMALL_DIVISOR = 8;
 
-    /** A shard that holds less than this is not worth a slab, and a larger batch would waste the end of one. */
-    private static final int SMALL_BYTES = 1 << 20;
+    private final SlabPool pool;
+    private @Nullable Slab filling;
+    private int filled;
 
-    private static final ByteBuffer NONE = ByteBuffer.allocate(0);
-
-    private ByteBuffer slab = NONE;
-
-    /**
-     * The batch or a copy of it, given how many bytes the shard holds already. One that is part of a larger array is always copied, since
-     * it would keep all of a log object in memory, with the repeats and the refused rows that nobody counts.
-     */
-    ByteBuffer keep(ByteBuffer batch, long heldBytes) {
-        int length = batch.remaining();
-        int from = batch.arrayOffset() + batch.position();
-        if (heldBytes < SMALL_BYTES || length > SMALL_BYTES) {
-            return length == batch.array().length
-                    ? batch
-                    : ByteBuffer.wrap(Arrays.copyOfRange(batch.array(), from, from + length));
-        }
-        if (slab.remaining() < length) {
-            slab = ByteBuffer.allocate(SLAB_BYTES);
-        }
-        ByteBuffer copy = slab.slice(slab.position(), length);
-        slab.put(batch.array(), from, length);
-        return copy;
+    Slabs(SlabPool pool) {
+        this.pool = pool;
     }
 
-    /** The shard holds no batch any more. */
+    /**
+     * Adds the batch or a copy of it to a generation's, given how many bytes the shard holds already. One that is part of a larger array
+     * is always copied, since it would keep all of a log object in memory, with the repeats and the refused rows that nobody counts.
+     */
+    void keep(ByteBuffer batch, long heldBytes, LoggedBatches batches, long position, int schemaId, int rows) {
+        int length = batch.remaining();
+        int from = batch.arrayOffset() + batch.position();
+        int small = pool.slabBytes() / SMALL_DIVISOR;
+        if (heldBytes < small || length > small) {
+            byte[] own = length == batch.array().length
+                    ? batch.array()
+                    : Arrays.copyOfRange(batch.array(), from, from + length);
+            batches.add(position, schemaId, rows, new Slab(own), 0, length);
+            return;
+        }
+        if (filling == null || pool.slabBytes() - filled < length) {
+            release();
+            filling = new Slab(pool);
+        }
+        System.arraycopy(batch.array(), from, filling.array, filled, length);
+        batches.add(position, schemaId, rows, filling, filled, length);
+        filled += length;
+    }
+
+    /** The next batch begins another slab. */
     void release() {
-        slab = NONE;
+        if (filling != null) {
+            filling.letGo();
+            filling = null;
+            filled = 0;
+        }
     }
 }

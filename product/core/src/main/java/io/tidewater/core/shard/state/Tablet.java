@@ -2,6 +2,7 @@ package io.tidewater.core.shard.state;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableRules;
 import io.tidewater.api.wire.AppendKind;
@@ -140,7 +141,7 @@ public final class Tablet {
     }
 
     /** Adds its schemas to {@code schemaIndexes}, unless they are there. */
-    public SavedTablet save(Map<Schema, Integer> schemaIndexes) {
+    public SavedTablet save(Map<Schema, Integer> schemaIndexes, List<Generation> unmerged) {
         List<Integer> schemas = definition.schemas().stream()
                 .map(schema -> schemaIndexes.computeIfAbsent(schema, _ -> schemaIndexes.size()))
                 .toList();
@@ -164,7 +165,7 @@ public final class Tablet {
                 staged.committed(),
                 generations.retiredThrough(),
                 generations.merges().stream().map(SavedMerge::of).toList(),
-                generations.unmerged().stream().map(SavedGeneration::of).toList(),
+                unmerged.stream().map(SavedGeneration::of).toList(),
                 generations.open(),
                 cuts.entries(),
                 numbering.equals(GenerationNumbering.FIRST) ? null : numbering.base(),

@@ -64,15 +64,16 @@ public final class Views {
             NodeStatus.@Nullable Stall stall) {
         Generations rows = tablet.generations();
         GenerationNumbering numbering = tablet.numbering();
-        List<Generation> generations = rows.unmerged().stream()
-                .map(all -> new Generation(
-                        numbering.shown(all.number()),
-                        all.rows(),
-                        all.bytes(),
-                        all.openedAtMillis(),
-                        all.packed(),
-                        withRows ? all.logged() : List.of()))
-                .toList();
+        List<Generation> generations = (withRows ? rows.unmergedForAScan() : rows.unmergedWithoutRows())
+                .stream()
+                        .map(all -> new Generation(
+                                numbering.shown(all.number()),
+                                all.rows(),
+                                all.bytes(),
+                                all.openedAtMillis(),
+                                all.packed(),
+                                withRows ? all.logged() : List.of()))
+                        .toList();
         List<Merge> merges = rows.merges().stream()
                 .map(merge -> new Merge(
                         merge.tablet(), numbering.shown(merge.from()), numbering.shown(merge.to()), merge.files()))

@@ -177,6 +177,7 @@ class ShardStateTest {
         for (int offset = 0; offset < 40; offset++) {
             byte[] batch = new byte[offset % 10 == 9 ? 1_100_000 : 300_000 + offset];
             random.nextBytes(batch);
+            batch[0] = 1; // its count of rows
             records.add(new LogRecord.Append(CLICKS, "s", 1, offset, 0, 0, null, 1, batch, null));
             batches.add(ByteBuffer.wrap(batch));
         }
