@@ -121,6 +121,13 @@ class Nodes:
                 self._returnable.add(address)
             self._dialling.add(address)
 
+    def give_up_dials(self, needed: set[str | None]) -> None:
+        """The transport soon closes a dial that no call waits for. One that is answered before then becomes a spare."""
+        unneeded = (self._dialling | self.silent).intersection(self.live) - self.established - self.shortcuts - needed
+        self._dialling -= unneeded
+        self.silent -= unneeded
+        self.spares |= unneeded
+
     def changed(self, address: str, health: Health) -> None:
         """A new connection was made for a reason, so it becomes the relay."""
         if address in self.spares and health in (Health.UP, Health.SLOW):

@@ -106,12 +106,20 @@ class Router:
         return pending.result
 
     def changed(self, address: str, health: Health) -> None:
+        was_alone = not self._nodes.connected
         self._nodes.changed(address, health)
         if health is Health.UP and self._stranger_timer is not None:
             self._stranger_timer.cancel()
             self._stranger_timer = None
         if health is not Health.CLOSED:
             self._loop.call_soon(self._reconsider)
+        if was_alone and self._nodes.connected:
+            self._loop.call_soon(self._give_up_dials)
+
+    def _give_up_dials(self) -> None:
+        """A client that was kept waiting has dialled several nodes. The first to answer is enough."""
+        if self._search.stop_unless_stuck():
+            self._nodes.give_up_dials({pending.target for pending in self._calls})
 
     def learned(self, greeter: str | None, routes: Message) -> None:
         self._nodes.gone = self._nodes.gone.union(self._nodes.live).difference(routes["nodes"])

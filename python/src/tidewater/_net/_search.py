@@ -44,18 +44,26 @@ class RouteSearch:
         self._random = random
         self._asked: set[str | None] = set()
         self._next: asyncio.TimerHandle | None = None
-        self._question: asyncio.Future[Message] | None = None
+        # The questions under way, each of which keeps its connection open.
+        self._questions: set[asyncio.Future[Message]] = set()
+        self._latest: asyncio.Future[Message] | None = None
         self._rounds = self._failures = 0
 
     def start(self) -> None:
         if self._next is None:
             self._look_after(0)
 
+    def stop_unless_stuck(self) -> bool:
+        """Returns whether the search is over."""
+        if self._next is not None and not self._calls.stuck_at():
+            self.stop()
+        return self._next is None
+
     def stop(self) -> None:
-        for waiting in (self._next, self._question):
+        for waiting in (self._next, *self._questions):
             if waiting is not None:
                 waiting.cancel()
-        self._next = self._question = None
+        self._next = self._latest = None
         self._rounds = self._failures = 0
         self._asked.clear()
 
@@ -75,26 +83,27 @@ class RouteSearch:
         if self._rounds or address not in self._nodes.connected:
             self._asked.add(address)
             self._calls.contacting(address)
-            self._question = self._transport.send(address, ROUTES)
-            self._question.add_done_callback(partial(self._answered, address, now()))
+            self._latest = self._transport.send(address, ROUTES)
+            self._questions.add(self._latest)
+            self._latest.add_done_callback(partial(self._answered, address, now()))
         # A node that is slow to answer is not given up, but the next is asked beside it.
         self._rounds += 1
         self._look_after(_SPACING.after(self._rounds + 1, self._random))
 
     def _answered(self, address: str, sent_at: float, question: asyncio.Future[Message]) -> None:
+        self._questions.discard(question)
         if question.cancelled():
             return
         try:
             if (reply := reply_of(ROUTES, question.result()))["result"] == "error":
                 raise TidewaterError.from_reply(reply)
         except TidewaterError as fault:
-            if question is self._question:
+            if question is self._latest:
                 self._failed(address, fault)
             return
         self._calls.answered(address, sent_at)
         self._calls.learned(None, reply)
-        if not self._calls.stuck_at():
-            self.stop()
+        self.stop_unless_stuck()
 
     def _failed(self, address: str, fault: TidewaterError) -> None:
         if not fault.code.retryable:

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Where each call goes, and when it goes again. The package comment has the rules. Runs on the scheduler only. */
@@ -108,9 +109,14 @@ final class Dispatcher implements Transport.Watcher {
 
     @Override
     public void changed(String address, Transport.Health health) {
+        boolean wasAlone = !nodes.hasConnection();
         nodes.changed(address, health);
         if (health != Transport.Health.BROKEN && health != Transport.Health.UNREACHED) {
             reconsider(Duration.ZERO);
+        }
+        if (wasAlone && nodes.hasConnection() && search.stopUnlessStuck()) {
+            // A client that was kept waiting has dialled several nodes. The first to answer is enough.
+            nodes.giveUpDials(calls.stream().map(pending -> pending.target).collect(Collectors.toSet()));
         }
     }
 

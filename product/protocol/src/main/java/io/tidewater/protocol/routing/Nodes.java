@@ -155,6 +155,21 @@ final class Nodes {
         spares.add(address);
     }
 
+    /** The transport soon closes a dial that no call waits for. One that is answered before then is kept as a spare. */
+    void giveUpDials(Set<@Nullable String> needed) {
+        for (String address : live) {
+            if (dials != null
+                    && isOpen(address)
+                    && !established.contains(address)
+                    && !shortcuts.contains(address)
+                    && !needed.contains(address)) {
+                dialling.remove(address);
+                silent.remove(address);
+                beginSpare(address);
+            }
+        }
+    }
+
     /** A new connection was made for a reason, so it becomes the relay. */
     void changed(String address, Health health) {
         if (spares.contains(address) && (health == Health.UP || health == Health.SLOW)) {

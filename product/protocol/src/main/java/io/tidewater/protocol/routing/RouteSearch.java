@@ -5,6 +5,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,8 +27,12 @@ final class RouteSearch {
     private final Scheduler scheduler;
     private final Nodes nodes;
     private final Set<String> asked = new HashSet<>();
+
+    /** The questions under way, each of which keeps its connection open. */
+    private final List<Future<?>> questions = new ArrayList<>();
+
     private Scheduler.@Nullable Timer next;
-    private @Nullable Future<?> question;
+    private @Nullable Future<?> latest;
     private int rounds;
     private int failures;
 
@@ -44,15 +49,22 @@ final class RouteSearch {
         }
     }
 
+    /** Returns whether the search is over. */
+    boolean stopUnlessStuck() {
+        if (next != null && dispatcher.stuckAt().isEmpty()) {
+            stop();
+        }
+        return next == null;
+    }
+
     void stop() {
         if (next != null) {
             next.cancel();
         }
-        if (question != null) {
-            question.cancel(false);
-        }
+        questions.forEach(question -> question.cancel(false));
+        questions.clear();
         next = null;
-        question = null;
+        latest = null;
         rounds = 0;
         failures = 0;
         asked.clear();
@@ -92,17 +104,17 @@ final class RouteSearch {
         dispatcher.contacting(address);
         long sentNanos = scheduler.nanoTime();
         var sent = Replies.ask(transport, address, ROUTES);
-        question = sent;
+        latest = sent;
+        questions.add(sent);
         sent.whenCompleteAsync(
                 (replies, thrown) -> {
+                    questions.remove(sent);
                     Reply reply = thrown == null ? Replies.checked(ROUTES, replies) : Reply.Failure.of(thrown);
                     if (reply instanceof Reply.Routes routes) {
                         dispatcher.answered(address, sentNanos);
                         dispatcher.learned(null, routes);
-                        if (dispatcher.stuckAt().isEmpty()) {
-                            stop();
-                        }
-                    } else if (sent.equals(question)) {
+                        stopUnlessStuck();
+                    } else if (sent.equals(latest)) {
                         failed(address, ((Reply.Failure) reply).toException());
                     }
                 },

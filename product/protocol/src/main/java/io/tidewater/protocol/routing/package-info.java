@@ -53,6 +53,8 @@
  *       restarted.
  * </ul>
  *
+ * <p>Once the first of several dials is greeted, the client gives the others up. One that is greeted all the same becomes a spare.
+ *
  * <p>A client that has one connection, and whose appends have each taken under 1 s for 5 to 10 s, dials any other node
  * as a spare. The time doubles with each try, up to five minutes. The spare stays idle, and takes the calls at once
  * if the last connection breaks. If the relay is late, the spare is asked for the routes in place of a dial, and becomes
