@@ -46,6 +46,7 @@ public final class Admission {
     private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
 
     private static final Duration BEFORE_PROVING_CLAIM = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_SEARCHES = Duration.ofSeconds(1);
     private static final Reply LET_IN = new Reply.Done();
     private static final String AT_THE_PORT = "other calls leave no room in the node (request-memory)";
 
@@ -66,6 +67,8 @@ public final class Admission {
     private final Map<LineKey, TabletLine> lines = new LinkedHashMap<>();
     private boolean provingClaim;
     private @Nullable String lastRefusal;
+    private @Nullable TabletLine waitedLong;
+    private long searchDueNanos;
     private long refusedAtNanos;
     private long letIn;
 
@@ -76,6 +79,7 @@ public final class Admission {
         this.backpressure = backpressure;
         this.load = load;
         this.throttles = throttles;
+        this.searchDueNanos = now();
         context.log().onClose(() -> List.copyOf(lines.values()).forEach(TabletLine::sendOn));
     }
 
@@ -176,11 +180,22 @@ public final class Admission {
         return Optional.ofNullable(backpressure.stall())
                 .or(() -> Optional.ofNullable(recent ? lastRefusal : null))
                 .map("appends are told to wait, because "::concat)
-                .or(() -> lines.values().stream()
-                        .filter(line -> !line.waitsOnPurpose() && line.hasWaitedLong())
-                        .findFirst()
+                .or(() -> Optional.ofNullable(lineThatWaitedLong())
                         .map(line -> "appends to " + line.table() + " have waited over " + WORTH_TELLING.toSeconds()
                                 + " s, because " + line.cause()));
+    }
+
+    /** Every ping asks, and after an outage every tablet has a line. So they are searched only now and then. */
+    private @Nullable TabletLine lineThatWaitedLong() {
+        boolean isOver = waitedLong != null && !waitedLong.isWorthTelling();
+        if (isOver || now() - searchDueNanos >= 0) {
+            searchDueNanos = now() + BETWEEN_SEARCHES.toNanos();
+            waitedLong = lines.values().stream()
+                    .filter(TabletLine::isWorthTelling)
+                    .findFirst()
+                    .orElse(null);
+        }
+        return waitedLong;
     }
 
     public List<Wait> waits() {
@@ -491,9 +506,10 @@ public final class Admission {
             }
         }
 
-        boolean hasWaitedLong() {
-            return Stream.concat(waiting.values().stream(), promised.values().stream())
-                    .anyMatch(stream -> stream.getFirst().hasWaitedLong());
+        boolean isWorthTelling() {
+            return !waitsOnPurpose()
+                    && Stream.concat(waiting.values().stream(), promised.values().stream())
+                            .anyMatch(stream -> stream.getFirst().hasWaitedLong());
         }
 
         String cause() {
