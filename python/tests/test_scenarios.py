@@ -166,7 +166,7 @@ async def play(scenario: Message, seed: int) -> None:
     nodes = ScriptedNodes(scenario)
     connect_timeout = scenario["connect_timeout_ms"] / 1000 if "connect_timeout_ms" in scenario else None
     outcome = asyncio.create_task(
-        perform(Router(scenario["seeds"], nodes, Random(seed), connect_timeout), scenario["do"])
+        perform(Router(scenario["seeds"], nodes, Random(seed), connect_timeout, scenario.get("zone")), scenario["do"])
     )
     await asyncio.wait([outcome], timeout=scenario.get("by_ms", 3_600_000) / 1000 + 0.0005)
     await asyncio.sleep(0.0001)

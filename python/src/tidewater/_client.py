@@ -14,7 +14,7 @@ import pyarrow as pa
 from ._delete import Deletion, check_filter, delete_rows
 from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace, Namespaces, for_each
-from ._net._http import parse_url
+from ._net._http import parse_url, parse_zone
 from ._net._router import Router
 from ._net._session import Session, Settings
 from ._net._store import FileSource, parse_source
@@ -43,6 +43,7 @@ class Client:
     cure. Settings that are not given come from the `TIDEWATER_*` variables. `connect_timeout` bounds only the wait for
     the first answer from any node. `files` says where scans get a table's Parquet files: "store", "node" or "off".
     `cut_nanoseconds` has times cut to the microseconds that a column holds, instead of refused.
+    `zone` is this process's availability zone: rows then go to a node of that zone while one answers.
     """
 
     def __init__(
@@ -54,7 +55,9 @@ class Client:
         connect_timeout: float | None = 30.0,
         files: FileSource | None = None,
         cut_nanoseconds: bool = False,
+        zone: str | None = None,
     ) -> None:
+        self._zone = zone
         self._files = files
         self._cut_nanoseconds = cut_nanoseconds
         self._given = url, token, ca_file, connect_timeout
@@ -73,6 +76,7 @@ class Client:
             connect_timeout,
             parse_source(self._files or os.environ.get("TIDEWATER_FILES") or "store"),
             cut_nanoseconds=self._cut_nanoseconds,
+            zone=parse_zone(self._zone or os.environ.get("TIDEWATER_ZONE")),
         )
 
     def _session(self) -> Session:

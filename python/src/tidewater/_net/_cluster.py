@@ -43,9 +43,12 @@ class RouteTable:
 class Nodes:
     """The addresses that a client knows, how each has behaved lately, and which it may dial."""
 
-    def __init__(self, seeds: list[str], random: Random) -> None:
+    def __init__(self, seeds: list[str], random: Random, zone: str | None = None) -> None:
         self.seeds = seeds
         self.live: list[str] = []
+        # The live nodes of the client's own zone.
+        self.near: list[str] = []
+        self._zone = zone
         self.gone: set[str] = set()
         self.connected: set[str] = set()
         self.silent: set[str] = set()
@@ -100,6 +103,34 @@ class Nodes:
             return False
         # A connection through a door is established under its node's name too.
         return sum(address_of(name) not in self._doors for name in self.established) == 1
+
+    @property
+    def is_away(self) -> bool:
+        """Whether the client's zone has a live node, and none of its nodes serves as a prompt relay."""
+        return bool(self.near) and (self.is_far(self._favourite) or self._risk(self._favourite) > 0)
+
+    def learn(self, routes: Message) -> None:
+        self.gone = self.gone.union(self.live).difference(routes["nodes"])
+        self.live = routes["nodes"]
+        self.near = [node for node, zone in (routes.get("zones") or {}).items() if zone == self._zone]
+
+    def is_far(self, address: str) -> bool:
+        """Whether the client's zone has a live node, and this is not one."""
+        return bool(self.near) and address not in self.near
+
+    def is_better_relayed(self, owner: str) -> bool:
+        """Whether rows for this owner had better go through the relay, which compresses them as they leave the zone."""
+        return self.is_far(owner) and not self.is_away
+
+    def prefer(self, address: str) -> bool:
+        """Makes the node the relay if it is connected and prompt, and says whether it did."""
+        if fit := self._risk(address) == 0:
+            self._favourite = address
+        return fit
+
+    def nearest_of(self, some: list[str]) -> str:
+        """One of these at random, and of the client's zone if any is."""
+        return self._random.choice([node for node in some if node in self.near] or some)
 
     def greeted_by(self, name: str) -> None:
         """The name that was dialled has said hello, and the live nodes have just been learned from it."""
@@ -198,7 +229,8 @@ class Nodes:
 
     def is_worth_trying(self, owner: str) -> bool:
         """Whether a first connection may as well go to this owner."""
-        return not (self.is_troubled(owner) or self.is_open(owner) or self._is_behind_doors or self.spares - self.gone)
+        has_better = self._is_behind_doors or self.spares - self.gone or self.is_far(owner)
+        return not (self.is_troubled(owner) or self.is_open(owner) or has_better)
 
     def is_late(self, address: str) -> bool:
         return address in self.silent or address in self.slow
@@ -233,7 +265,7 @@ class Nodes:
             return None
         least = min(risks.values())
         best = sorted(address for address, risk in risks.items() if risk == least)
-        chosen = self._favourite if self._favourite in best else self._random.choice(best)
+        chosen = self._favourite if self._favourite in best else self.nearest_of(best)
         if not avoided or self._favourite not in self.connected:
             self._favourite = chosen
         return chosen

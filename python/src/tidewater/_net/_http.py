@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import re
 import socket
 import ssl
 from collections.abc import Callable, Iterator
@@ -99,11 +100,18 @@ class WebSocket:
         await self._opened.close()
 
 
+def parse_zone(zone: str | None) -> str | None:
+    if zone and not re.fullmatch(r"[A-Za-z0-9._-]{1,63}", zone):
+        spelling = "up to 63 letters, digits, dots, dashes and underscores, such as us-east-1a"
+        raise TidewaterError(ErrorCode.BAD_REQUEST, f'"{zone}" is no zone: write {spelling}')
+    return zone or None
+
+
 class Http:
-    def __init__(self, token: Token, ca_file: str | None) -> None:
+    def __init__(self, token: Token, ca_file: str | None, zone: str | None = None) -> None:
         self.headers_for: Callable[[str], dict[str, str]] = lambda _: {}
         self._token = token
-        headers = {"Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json"} | ({"Tidewater-Zone": zone} if zone else {})
         # A request must never queue for a connection, because those ahead of it may stay open for good.
         tls = ssl.create_default_context(cafile=ca_file) if ca_file else True
         connector = aiohttp.TCPConnector(limit=0, ssl=tls, socket_factory=_probing_socket)

@@ -72,7 +72,14 @@ class _Pending:
 class Router:
     """Takes each call to its owner until the answer is final or the call is cancelled. It lives on one event loop."""
 
-    def __init__(self, seeds: list[str], transport: Transport, random: Random, connect_timeout: float | None) -> None:
+    def __init__(
+        self,
+        seeds: list[str],
+        transport: Transport,
+        random: Random,
+        connect_timeout: float | None,
+        zone: str | None = None,
+    ) -> None:
         self.random = random
         self._loop = asyncio.get_running_loop()
         self._transport = transport
@@ -80,8 +87,8 @@ class Router:
         self._connect_timer: asyncio.TimerHandle | None = None
         # Runs from when another cluster's node answers, until one of this client's own does.
         self._stranger_timer: asyncio.TimerHandle | None = None
-        self._nodes = Nodes(seeds, random)
-        self.shortcuts = Shortcuts(transport, self._nodes, random, self.answered)
+        self._nodes = Nodes(seeds, random, zone)
+        self.shortcuts = Shortcuts(transport, self._nodes, random, self.answered, self._relay_through)
         self._table = RouteTable()
         self._search = RouteSearch(self, transport, self._nodes, random)
         # In the order in which they were made, which is the order in which those that move together are sent.
@@ -122,8 +129,7 @@ class Router:
             self._nodes.give_up_dials({pending.target for pending in self._calls})
 
     def learned(self, greeter: str | None, routes: Message) -> None:
-        self._nodes.gone = self._nodes.gone.union(self._nodes.live).difference(routes["nodes"])
-        self._nodes.live = routes["nodes"]
+        self._nodes.learn(routes)
         if greeter is not None:
             self._nodes.greeted_by(greeter)
         if self._table.learn_all(routes["routes"]):
@@ -142,6 +148,12 @@ class Router:
     def answered(self, address: str, sent_at: float) -> None:
         if self._nodes.answered(address, self._is_prompt(sent_at)):
             self._loop.call_soon(self._reconsider)
+
+    def _relay_through(self, address: str) -> bool:
+        """Makes the node the relay if it is connected and prompt, and says whether it did."""
+        if fit := self._nodes.prefer(address):
+            self._reconsider()
+        return fit
 
     def _is_prompt(self, sent_at: float) -> bool:
         return self._loop.time() - sent_at < _PROMPT_S
@@ -217,7 +229,9 @@ class Router:
         owner, nodes = pending.owner, self._nodes
         if owner is None and pending.misdirected:
             return None
-        if owner in (nodes.established if pending.is_append else nodes.connected):
+        if owner in (nodes.established if pending.is_append else nodes.connected) and not (
+            pending.is_append and nodes.is_better_relayed(owner)
+        ):
             return owner
         is_first = owner is not None and not nodes.has_any_open and nodes.is_worth_trying(owner)
         return owner if is_first else nodes.choose()
@@ -310,7 +324,7 @@ class Router:
         lasting = pending.refusals >= _REFUSALS_THROUGH_A_RELAY
         # A relay names the owner that its client knows already if it cannot reach it.
         if pending.owner is not None and (lasting or pending.owner == (refusal.get("route") or {}).get("address")):
-            self.shortcuts.dial(pending.owner)
+            self.shortcuts.bypass_relay(pending.owner)
         if lasting or pending.owner in (None, target):
             pending.misdirected = True
             self._search.start()

@@ -36,6 +36,7 @@ class Settings:
     connect_timeout: float | None
     files: FileSource = "store"
     cut_nanoseconds: bool = False
+    zone: str | None = None
 
 
 def _closed() -> TidewaterError:
@@ -108,13 +109,13 @@ class Session:
         self._stop = asyncio.Event()
         settings = self.settings
         try:
-            self.http = Http(settings.token, settings.ca_file)
+            self.http = Http(settings.token, settings.ca_file, settings.zone)
         except OSError as unusable:
             raise TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}") from None
         self.store = Store(settings.files, settings.ca_file)
         links = Links(self.http.dial)
         self.http.headers_for = links.lineage.headers_for
-        self.router = Router(settings.seeds, links, Random(), settings.connect_timeout)
+        self.router = Router(settings.seeds, links, Random(), settings.connect_timeout, settings.zone)
         started.set_result(None)
         try:
             await self._stop.wait()

@@ -29,8 +29,14 @@ def _succeeded(question: asyncio.Future[Message]) -> bool:
 
 class Shortcuts:
     def __init__(
-        self, transport: Transport, nodes: Nodes, random: Random, answered: Callable[[str, float], None]
+        self,
+        transport: Transport,
+        nodes: Nodes,
+        random: Random,
+        answered: Callable[[str, float], None],
+        relay_through: Callable[[str], bool],
     ) -> None:
+        self._relay_through = relay_through
         self._answered = answered
         self._transport = transport
         self._nodes = nodes
@@ -40,6 +46,7 @@ class Shortcuts:
         self._counted_from = now()
         self._settled_at: float | None = None
         self._settle_after = random.uniform(60, 300)
+        self._homeward_at = 0.0
         self._random = random
         self._spare_waits = 0
         self._spare_wait = self._alone_since = 0.0
@@ -55,12 +62,38 @@ class Shortcuts:
         time = now()
         crowded = self._settled_at is None and self._nodes.has_few_seeds
         if self._settled_at is None:
-            self._settled_at = time
+            self._settled_at = self._homeward_at = time
             self._await_spare(time)
-        if owner in self._nodes.established:
+        nodes = self._nodes
+        if time >= self._homeward_at if nodes.is_away else crowded and nodes.is_far(owner):
+            node = nodes.nearest_of(nodes.near) if nodes.is_far(owner) else owner
+            asyncio.get_running_loop().call_soon(self._turn_to, node)
+            self._await_home(time)
+        elif not nodes.is_away:
+            self._await_home(time)
+        if nodes.is_far(owner):
+            return
+        if owner in nodes.established:
             self._settled_at = time
         elif self._is_large(owner, size, time) or crowded or time - self._settled_at >= self._settle_after:
             self._settled_at = time
+            self.dial(owner)
+
+    def _await_home(self, time: float) -> None:
+        """A zone's jobs all leave their relay in one instant. They come back over a minute, so as not to swamp it."""
+        self._homeward_at = time + self._settle_after / 5
+
+    def _turn_to(self, node: str) -> None:
+        if node in self._nodes.spares:
+            self._ask(node)
+        elif not self._relay_through(node):
+            self.dial(node)
+
+    def bypass_relay(self, owner: str) -> None:
+        """The relay may be cut from this owner."""
+        if self._nodes.is_better_relayed(owner):
+            asyncio.get_running_loop().call_soon(self._turn_to, owner)
+        else:
             self.dial(owner)
 
     def stored(self, promptly: bool) -> None:
@@ -75,7 +108,7 @@ class Shortcuts:
         elif self._spare_waits and time - self._alone_since >= self._spare_wait:
             self._await_spare(time)
             if others := [node for node in self._nodes.live if not self._nodes.is_open(node)]:
-                self._nodes.spares.add(spare := self._random.choice(others))
+                self._nodes.spares.add(spare := self._nodes.nearest_of(others))
                 self._transport.send(spare, ROUTES).add_done_callback(_succeeded)
 
     def _await_spare(self, time: float) -> None:
@@ -99,8 +132,11 @@ class Shortcuts:
             return None
         self._dialled_at[owner] = now()
         nodes.shortcuts.add(owner)
-        question = self._transport.send(owner, ROUTES)
-        question.add_done_callback(partial(self._ended, owner, now()))
+        return self._ask(owner)
+
+    def _ask(self, node: str) -> asyncio.Future[Message]:
+        question = self._transport.send(node, ROUTES)
+        question.add_done_callback(partial(self._ended, node, now()))
         return question
 
     def _ended(self, owner: str, sent_at: float, question: asyncio.Future[Message]) -> None:

@@ -77,8 +77,10 @@ public final class Tidewater implements AutoCloseable {
     private Tidewater(Builder settings) {
         CompilerFault.requireSafeJvm();
         FileSource files = settings.files.get();
-        HttpOptions options =
-                HttpOptions.defaults().withCaFile(settings.caFile.get().orElse(null));
+        RouterOptions routing = settings.routing.inZone(settings.zone);
+        HttpOptions options = HttpOptions.defaults()
+                .withCaFile(settings.caFile.get().orElse(null))
+                .inZone(routing.zone());
         transport = settings.tokenFile == null
                 ? new HttpTransport(options.withToken(settings.token))
                 : new HttpTransport(new TokenFile(settings.tokenFile, options));
@@ -97,7 +99,7 @@ public final class Tidewater implements AutoCloseable {
                 transport.watch(watcher);
             }
         };
-        var router = new Router(settings.seeds, watched, scheduler, settings.routing);
+        var router = new Router(settings.seeds, watched, scheduler, routing);
         Duration patience = Objects.requireNonNullElse(settings.routing.connectTimeout(), Builder.CONNECT_TIMEOUT);
         writers = settings.abandonWriters
                 ? OpenWriters.abandonedAtEnd()
@@ -468,6 +470,7 @@ public final class Tidewater implements AutoCloseable {
         private @Nullable String token = Variables.OF_PROCESS.token().orElse(null);
         private @Nullable Path tokenFile = Variables.OF_PROCESS.tokenFile().orElse(null);
         private Supplier<Optional<Path>> caFile = Variables.OF_PROCESS::caFile;
+        private @Nullable String zone = Variables.OF_PROCESS.zone().orElse(null);
         private RouterOptions routing =
                 RouterOptions.defaults().withAppendLinger(APPEND_LINGER).withConnectTimeout(CONNECT_TIMEOUT);
         private UnaryOperator<Transport> wrapper = UnaryOperator.identity();
@@ -497,6 +500,12 @@ public final class Tidewater implements AutoCloseable {
         /** PEM certificates to trust in place of the JDK's. */
         public Builder caFile(@Nullable Path file) {
             caFile = () -> Optional.ofNullable(file);
+            return this;
+        }
+
+        /** The availability zone of this process, as the nodes spell it. Rows then go to a node of that zone while one answers. */
+        public Builder zone(@Nullable String name) {
+            zone = name;
             return this;
         }
 

@@ -31,6 +31,10 @@ final class Variables {
         return find("TIDEWATER_CA_FILE").map(Path::of);
     }
 
+    Optional<String> zone() {
+        return find("TIDEWATER_ZONE");
+    }
+
     FileSource files() {
         return find("TIDEWATER_FILES").map(FileSource::parse).orElse(FileSource.STORE);
     }

@@ -105,7 +105,8 @@ final class Exposure {
             Tokens known = tokens;
             towardsPeers = trusting.withToken(known == null ? null : known.nodeToken())
                     .withHeader("Tidewater-Routing", "direct")
-                    .withHeader("Tidewater-Node", address);
+                    .withHeader("Tidewater-Node", address)
+                    .inZone(settings.protocol().zone());
         }
         return towardsPeers;
     }

@@ -269,7 +269,8 @@ public final class NodeServer implements AutoCloseable {
                 gateway::serviceFor,
                 port,
                 loop -> node.relaying().on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
-        endpoints.add(connect.endpoint());
+        endpoints.add(connect.inZone(settings.protocol().zone()).endpoint());
+        metrics.watch(connect);
         listener.paceBy(connect::unansweredCalls, settings.protocol().gather());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(

@@ -1402,6 +1402,7 @@ components:
         nodes: {type: array, items: {type: string}}
         runs: {type: array, items: {type: string}, description: 'The run of each node, in the same order.'}
         cluster: {type: string, description: The id of the cluster.}
+        zones: {type: object, additionalProperties: {type: string}, description: 'The zone of each node that has one, by its address.'}
     StatusReply:
       type: object
       required: [result, nodes, silent, routes, settled, aside]
@@ -1632,6 +1633,7 @@ components:
         lagging: {type: boolean}
         draining: {type: boolean}
         store_reachable: {type: boolean}
+        zone: {type: string}
         format: {type: integer, description: The newest stored format that its release knows.}
         capacity: {type: integer, format: int64}
         shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}

@@ -95,6 +95,7 @@ class ShardOwnersTest {
                 pool,
                 NodeStatus.Stalled.NOTHING,
                 0,
+                null,
                 null));
     }
 }

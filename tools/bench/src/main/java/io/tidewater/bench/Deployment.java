@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param tls tokens, and TLS from clients to nodes, between nodes and to the store
  * @param blob replaces the workload's profile
  * @param partitionBy replaces every table's partitioning
+ * @param zones how many zones the nodes and the jobs are dealt to; 0 tells them none
  */
 public record Deployment(
         boolean tls,
         @Nullable Profile blob,
         int buckets,
-        @Nullable List<String> partitionBy) {
+        @Nullable List<String> partitionBy,
+        int zones) {
+    public Deployment(boolean tls, @Nullable Profile blob, int buckets, @Nullable List<String> partitionBy) {
+        this(tls, blob, buckets, partitionBy, 0);
+    }
+
     /** What the workload's file says, and no more. */
     public static final Deployment PLAIN = new Deployment(false, null, 1, null);
 

@@ -80,7 +80,7 @@ public final class Run implements AutoCloseable {
         this.narrator = new Narrator(plan, narration);
         this.dir = RunDirectory.create(options.keep());
         this.rig = options.url() == null
-                ? new OwnRig(plan, clusterOptions(), narrator::at)
+                ? new OwnRig(plan, clusterOptions(), options.deployment().zones(), narrator::at)
                 : new RemoteRig(workload, options.url(), options.token(), options.caFile(), options.stores());
         this.drill = options.backupAt() != null && rig instanceof OwnRig own ? own.backupDrill(narrator::say) : null;
         this.objects = new StoredObjects(rig::openStore);
@@ -189,7 +189,8 @@ public final class Run implements AutoCloseable {
     }
 
     private Access accessTo(String namespace) {
-        return Access.of(rig.urls(), rig.shortcuts(), namespace, rig.httpOptions());
+        return Access.of(rig.urls(), rig.shortcuts(), namespace, rig.httpOptions())
+                .inZones(options.deployment().zones());
     }
 
     public Report check(List<Recording> recordings) throws IOException {

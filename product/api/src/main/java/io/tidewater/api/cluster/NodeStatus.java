@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagging a ping would wait there, or be turned away, so one that goes unanswered is no sign of a cut
  * @param capacity the load that would keep all its cores busy, as far as its host lets them run
  * @param report absent if the status was read from its heartbeat
+ * @param zone absent if it has not been told one. Its heartbeat does not store it
  */
 public record NodeStatus(
         String address,
@@ -34,7 +35,28 @@ public record NodeStatus(
         PoolStatus pool,
         Stalled stalled,
         int format,
-        @Nullable NodeReport report) {
+        @Nullable NodeReport report,
+        @Nullable String zone) {
+    public NodeStatus inZone(@Nullable String known) {
+        return new NodeStatus(
+                address,
+                run,
+                startedAtMillis,
+                beat,
+                steady,
+                failedLately,
+                lagging,
+                draining,
+                storeReachable,
+                capacity,
+                shards,
+                pool,
+                stalled,
+                format,
+                report,
+                known);
+    }
+
     /**
      * A shard that the node serves, or is taking over while {@code serving} is false.
      *

@@ -22,6 +22,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.transaction.TransactionState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one {@link Call}. On the wire it is an object whose {@code result} field names it. */
@@ -347,14 +348,34 @@ public sealed interface Reply {
      *
      * @param runs the run of each of those nodes, in the same order
      * @param cluster the cluster's id, which a copy of its store shares
+     * @param zones the zone of each of those nodes that has one, by its address. Absent if none has
      */
     @JsonTypeName("routes")
     record Routes(
             List<Route> routes,
             List<String> nodes,
             List<String> runs,
-            @Nullable String cluster) implements Reply {
+            @Nullable String cluster,
+            @Nullable Map<String, String> zones)
+            implements Reply {
         public static final Routes NONE = new Routes(List.of(), List.of(), List.of(), null);
+
+        public Routes(List<Route> routes, List<String> nodes, List<String> runs, @Nullable String cluster) {
+            this(routes, nodes, runs, cluster, null);
+        }
+
+        public Routes withRoutes(List<Route> some) {
+            return new Routes(some, nodes, runs, cluster, zones);
+        }
+
+        /** The live nodes of a zone. */
+        public List<String> nodesIn(@Nullable String zone) {
+            return zone == null || zones == null
+                    ? List.of()
+                    : nodes.stream()
+                            .filter(node -> zone.equals(zones.get(node)))
+                            .toList();
+        }
 
         public @Nullable String runOf(String node) {
             int index = nodes.indexOf(node);

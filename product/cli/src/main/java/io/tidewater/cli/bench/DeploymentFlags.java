@@ -2,6 +2,8 @@ package io.tidewater.cli.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.bench.Deployment;
 import io.tidewater.blob.Profile;
 import java.util.List;
@@ -33,7 +35,16 @@ final class DeploymentFlags {
             description = "For every table. Repeat it for several, or give '' for none.")
     private @Nullable List<String> partitionBy;
 
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Deals nodes and jobs to this many zones, and prices the bytes that cross between them.")
+    private int zones;
+
     Deployment deployment() {
+        if (zones < 0) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "--zones cannot be negative");
+        }
         Deployment base = deployed ? Deployment.REAL : Deployment.PLAIN;
         return new Deployment(
                 requireNonNullElse(tls, base.tls()),
@@ -41,6 +52,7 @@ final class DeploymentFlags {
                 requireNonNullElse(buckets, base.buckets()),
                 partitionBy == null
                         ? base.partitionBy()
-                        : partitionBy.stream().filter(one -> !one.isBlank()).toList());
+                        : partitionBy.stream().filter(one -> !one.isBlank()).toList(),
+                zones);
     }
 }

@@ -29,13 +29,21 @@ public final class ClusterFlags {
             description = "PEM certificates to trust for https. Or set TIDEWATER_CA_FILE.")
     private @Nullable Path caFile;
 
+    @Option(
+            names = "--zone",
+            order = 93,
+            paramLabel = "NAME",
+            description = "This machine's availability zone, so that rows go to a node in it. Or set TIDEWATER_ZONE.")
+    private @Nullable String zone;
+
     public String url(Terminal terminal) {
         return url != null ? url : terminal.variable("TIDEWATER_URL").orElse("http://127.0.0.1:7400");
     }
 
     /** A client that has the flag's token, or else the variables'. It follows changes to a token file. */
     Tidewater.Builder clientBuilder(Terminal terminal) {
-        Tidewater.Builder client = Tidewater.builder(url(terminal));
+        Tidewater.Builder client = Tidewater.builder(url(terminal))
+                .zone(zone != null ? zone : terminal.variable("TIDEWATER_ZONE").orElse(null));
         Path file = path(tokenFile, "TIDEWATER_TOKEN_FILE", terminal);
         return file == null ? client.token(token(null, terminal)) : client.tokenFile(file);
     }
@@ -63,6 +71,7 @@ public final class ClusterFlags {
         append(line, "--url", url);
         append(line, "--token-file", tokenFile);
         append(line, "--ca-file", caFile);
+        append(line, "--zone", zone);
         return line.toString();
     }
 

@@ -112,6 +112,7 @@ class DiagnosisTest {
                 new PoolStatus(4, 0, 0, 0, 0, 0),
                 stalled,
                 2,
+                null,
                 null);
         var route = new Route("7", 0, HashSpace.SIZE, "http://a");
         return new Diagnosis(

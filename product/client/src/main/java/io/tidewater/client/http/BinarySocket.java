@@ -28,6 +28,9 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     /** In a header's first byte it ends the message, and in the second it says that there is a mask. */
     private static final int HIGH_BIT = 0x80;
 
+    /** The first reserved bit of a header, which marks a message that is part of a {@link SocketCompression}. */
+    private static final int COMPRESSED = 0x40;
+
     private static final int LONGEST_SHORT = 125;
     private static final int TWO_BYTES_FOLLOW = 126;
 
@@ -43,6 +46,8 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     private final boolean atNode;
     private @Nullable ChannelHandlerContext context;
     private @Nullable ByteBuf gathered;
+    private @Nullable SocketCompression compression;
+    private boolean followsCompression;
     private int lastMessageBytes;
     private boolean ended;
     private boolean midMessage;
@@ -64,6 +69,16 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     /** The buffer is only lent. */
     protected abstract void read(ByteBuffer bytes);
 
+    /** Compresses every message from now on, and takes compressed ones. Only for a peer that has said it can read them. */
+    protected final void compress() {
+        compression = new SocketCompression();
+    }
+
+    /** Has this end {@link #compress} as soon as the other does. */
+    protected final void followCompression() {
+        followsCompression = true;
+    }
+
     protected final ChannelHandlerContext context() {
         return Objects.requireNonNull(context);
     }
@@ -79,6 +94,9 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         if (gathered != null) {
             gathered.release();
             gathered = null;
+        }
+        if (compression != null) {
+            compression.close();
         }
     }
 
@@ -162,7 +180,11 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
     }
 
     private void beginPayload() {
-        int kind = first & ~HIGH_BIT;
+        boolean compressed = first == (HIGH_BIT | COMPRESSED | BINARY);
+        if (compressed && compression == null && followsCompression) {
+            compress();
+        }
+        int kind = compressed && compression != null ? BINARY : first & ~HIGH_BIT;
         boolean control = kind >= CLOSE && kind <= PONG && first >= HIGH_BIT && length <= LONGEST_SHORT;
         unread = length;
         if (length < 0 || !(control || (kind <= BINARY && midMessage == (kind == CONTINUATION)))) {
@@ -192,6 +214,8 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         }
         if (ping != null) {
             answerIfWhole(ping.put(bytes));
+        } else if (compression != null && (first & COMPRESSED) != 0) {
+            compression.decompress(bytes, this::read);
         } else if ((first & CLOSE) == 0) {
             read(bytes);
         }
@@ -232,7 +256,10 @@ public abstract class BinarySocket extends ChannelInboundHandlerAdapter {
         gathered = null;
         if (message != null) {
             lastMessageBytes = message.readableBytes();
-            send(BINARY, message);
+            if (compression != null) {
+                compression.compress(message);
+            }
+            send(compression == null ? BINARY : BINARY | COMPRESSED, message);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.client.http;
 
+import io.tidewater.api.cluster.Zones;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,11 @@ public record HttpOptions(
         var all = new TreeMap<>(headers);
         all.put(name, value);
         return new HttpOptions(token, caFile, authorities, all);
+    }
+
+    /** Tells nodes the sender's zone, if it has one. */
+    public HttpOptions inZone(@Nullable String zone) {
+        return zone == null ? this : withHeader(Zones.HEADER, zone);
     }
 
     /** Leaves the token out. */

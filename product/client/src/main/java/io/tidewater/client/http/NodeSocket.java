@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+import io.tidewater.api.cluster.Zones;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.link.Dialer;
 import io.tidewater.protocol.frame.FrameCodec;
@@ -37,6 +38,9 @@ final class NodeSocket extends FramePipe {
         this.address = address;
         this.receiver = receiver;
         this.reader = new FrameReader(FrameCodec.CBOR, false, receiver::receive);
+        if (headers.contains(Zones.HEADER)) {
+            followCompression();
+        }
         var endpoint = Endpoint.parse(address);
         var uri = URI.create(
                 (endpoint.secure() ? "wss://" : "ws://") + endpoint.authority() + endpoint.basePath() + PATH);

@@ -60,7 +60,7 @@ class ProtocolScenariosTest {
 
     private static void play(JsonNode scenario, FakeClock clock) {
         var nodes = new ScriptedNodes(scenario, clock);
-        var options = RouterOptions.defaults();
+        var options = RouterOptions.defaults().inZone(scenario.path("zone").textValue());
         if (scenario.has("connect_timeout_ms")) {
             options = options.withConnectTimeout(
                     Duration.ofMillis(scenario.get("connect_timeout_ms").asLong()));

@@ -193,7 +193,7 @@ public final class Sessions {
             output.told = routes;
             List<Route> changed = changesSince(told);
             if (!changed.isEmpty()) {
-                pipe.write(new Frame.News(new Reply.Routes(changed, routes.nodes(), routes.runs(), routes.cluster())));
+                pipe.write(new Frame.News(routes.withRoutes(changed)));
             }
         }
     }

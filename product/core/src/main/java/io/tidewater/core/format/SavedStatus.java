@@ -142,6 +142,7 @@ public record SavedStatus(
                 pool.restore(),
                 stalled == null ? Stalled.NOTHING : stalled.restore(),
                 format,
+                null,
                 null);
     }
 }

@@ -91,8 +91,8 @@ public final class Node {
         this.env = env;
         this.inbox = new Inbox(env.loop());
         this.checker = new RowChecker(env.decoder(), env.level());
-        this.membership =
-                new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
+        this.membership = new Membership(
+                address, settings.zone(), env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.starvation =
                 new Starvation(new Timing(settings.failureTimeout()), env.loop().nanoTime());
         this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership.peers()::levels);

@@ -176,7 +176,8 @@ final class NodeController implements Claims.Listener {
                         .after(membership.partition().isolation())
                         .after(membership.heartbeat().twin()),
                 node.env().level().newest(),
-                report());
+                report(),
+                node.settings().zone());
     }
 
     private NodeReport report() {

@@ -3,6 +3,7 @@ package io.tidewater.core.runtime;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator may tune in the protocol. None of it affects safety.
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  * @param sweepInterval how often each shard deletes what has outlived its waiting period
  * @param failureTimeout how long a node may show no sign of life before its shards are taken
  * @param standby whether a node follows the logs and copies the packs of the shards that it would inherit
+ * @param zone the node's own zone, if it has been told one
  */
 public record Settings(
         int workers,
@@ -50,7 +52,8 @@ public record Settings(
         Duration keyRetention,
         Duration sweepInterval,
         Duration failureTimeout,
-        boolean standby) {
+        boolean standby,
+        @Nullable String zone) {
     private static final int WORKERS_OF_THREE_NODES = 64;
 
     public Settings {
@@ -80,6 +83,32 @@ public record Settings(
         require(
                 Stream.of(gather, failureTimeout).allMatch(time -> time.compareTo(Duration.ofDays(30)) <= 0),
                 "the gathering time and the failure timeout must not be over 30 days");
+    }
+
+    public Settings inZone(@Nullable String name) {
+        return new Settings(
+                workers,
+                shards,
+                shardsPerNode,
+                gather,
+                packInterval,
+                mergeAge,
+                mergesPerVersion,
+                rewriteWait,
+                mergeBytes,
+                passBytes,
+                overlapCommits,
+                memoryBytes,
+                tabletBacklogBytes,
+                backlogBytes,
+                retention,
+                packRetention,
+                partRetention,
+                keyRetention,
+                sweepInterval,
+                failureTimeout,
+                standby,
+                name);
     }
 
     /** How many passes may read and encode at once in a cluster of this many nodes. */
@@ -125,6 +154,7 @@ public record Settings(
         private Duration failureTimeout = Duration.ofMillis(1200);
 
         private boolean standby = true;
+        private @Nullable String zone;
 
         private Builder() {}
 
@@ -233,6 +263,11 @@ public record Settings(
             return this;
         }
 
+        public Builder zone(@Nullable String value) {
+            zone = value;
+            return this;
+        }
+
         public Settings build() {
             return new Settings(
                     workers,
@@ -255,7 +290,8 @@ public record Settings(
                     keyRetention,
                     sweepInterval,
                     failureTimeout,
-                    standby);
+                    standby,
+                    zone);
         }
     }
 }

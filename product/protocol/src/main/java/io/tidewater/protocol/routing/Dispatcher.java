@@ -87,6 +87,15 @@ final class Dispatcher implements Transport.Watcher {
         }
     }
 
+    /** Makes the node the relay if it is connected and prompt, and says whether it did. Appends under way are not overtaken. */
+    boolean relayThrough(String address) {
+        boolean fit = nodes.prefer(address);
+        if (fit) {
+            reconsider(Duration.ZERO);
+        }
+        return fit;
+    }
+
     private boolean isPrompt(long sentNanos) {
         return scheduler.nanoTime() - sentNanos < PROMPT.toNanos();
     }
@@ -122,7 +131,7 @@ final class Dispatcher implements Transport.Watcher {
 
     @Override
     public void learned(@Nullable String greeter, Reply.Routes routes) {
-        nodes.learn(routes.nodes());
+        nodes.learn(routes);
         if (greeter != null) {
             nodes.greetedBy(greeter);
         }
@@ -172,7 +181,9 @@ final class Dispatcher implements Transport.Watcher {
         boolean straight = !mayBeRelayed(pending)
                 || (owner == null && pending.misdirected)
                 || (owner != null
-                        && ((pending.isAppend() ? nodes.isEstablished(owner) : nodes.isConnected(owner))
+                        && ((pending.isAppend()
+                                        ? nodes.isEstablished(owner) && !nodes.isBetterRelayed(owner)
+                                        : nodes.isConnected(owner))
                                 || (!nodes.hasAnyOpen() && nodes.isWorthTrying(owner))));
         return straight ? owner : nodes.choose(Set.of(), scheduler.random());
     }
@@ -304,7 +315,7 @@ final class Dispatcher implements Transport.Watcher {
         boolean lasting = pending.refusals >= REFUSALS_THROUGH_A_RELAY;
         // A relay names the owner that its client knows already if it cannot reach it.
         if (relayed && owner != null && (lasting || (hint != null && owner.equals(hint.address())))) {
-            shortcuts.dial(owner);
+            shortcuts.bypassRelay(owner);
         }
         if (lasting || owner == null || owner.equals(target)) {
             pending.misdirected = true;

@@ -2,6 +2,7 @@ package io.tidewater.protocol.routing;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Transport.Health;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ final class Nodes {
     private static final int TROUBLED = 6;
 
     private final List<String> seeds;
+    private final @Nullable String zone;
 
     /** Pays for each dial that is made while another connection is open. A node, which needs every owner, has none. */
     private final @Nullable TokenBucket dials;
@@ -53,6 +55,10 @@ final class Nodes {
     private final Set<String> refusing = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
     private List<String> live = List.of();
+
+    /** The live nodes of the client's own zone. */
+    private List<String> near = List.of();
+
     private @Nullable String favourite;
     private boolean everAnswered;
     private boolean reachedANode;
@@ -63,11 +69,12 @@ final class Nodes {
 
     private String lastFault = "";
 
-    Nodes(List<String> seeds, @Nullable TokenBucket dials) {
+    Nodes(List<String> seeds, @Nullable String zone, @Nullable TokenBucket dials) {
         if (seeds.isEmpty()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "at least one node's URL is needed");
         }
         this.seeds = List.copyOf(seeds);
+        this.zone = zone;
         this.dials = dials;
     }
 
@@ -75,10 +82,48 @@ final class Nodes {
         return seeds;
     }
 
-    void learn(List<String> liveNodes) {
+    void learn(Reply.Routes routes) {
         gone.addAll(live);
-        liveNodes.forEach(gone::remove);
-        live = liveNodes;
+        live = routes.nodes();
+        live.forEach(gone::remove);
+        near = routes.nodesIn(zone);
+    }
+
+    List<String> near() {
+        return near;
+    }
+
+    /** Whether the client's zone has a live node, and this is not one. */
+    boolean isFar(String address) {
+        return !near.isEmpty() && !near.contains(address);
+    }
+
+    /** Whether the client's zone has a live node, and none of its nodes serves as a prompt relay. */
+    boolean isAway() {
+        return !near.isEmpty() && (favourite == null || isFar(favourite) || risk(favourite) > 0);
+    }
+
+    /** Whether rows for this owner had better go through the relay, which compresses them on their way out of the zone. */
+    boolean isBetterRelayed(String owner) {
+        return isFar(owner) && !isAway();
+    }
+
+    /** Makes the node the relay if it is connected and prompt, and says whether it did. */
+    boolean prefer(String address) {
+        boolean fit = risk(address) == 0;
+        favourite = fit ? address : favourite;
+        return fit;
+    }
+
+    boolean isSpare(String address) {
+        return spares.contains(address);
+    }
+
+    /** One of these at random, and of the client's zone if any is. */
+    String nearestOf(List<String> some, RandomGenerator random) {
+        List<String> own = some.stream().filter(near::contains).toList();
+        List<String> best = own.isEmpty() ? some : own;
+        return best.get(random.nextInt(best.size()));
     }
 
     /** Whether the node was once listed as live, and no longer is. */
@@ -275,7 +320,7 @@ final class Nodes {
 
     /** Whether a first connection may as well go to this owner. */
     boolean isWorthTrying(String owner) {
-        return !isTroubled(owner) && !isOpen(owner) && !isBehindDoors() && !hasSpare();
+        return !isTroubled(owner) && !isOpen(owner) && !isBehindDoors() && !hasSpare() && !isFar(owner);
     }
 
     /** The connections that cannot free a stuck call. Through a load balancer each has two names, so none is a new one. */
@@ -334,7 +379,7 @@ final class Nodes {
         if (best.isEmpty()) {
             return null;
         }
-        String chosen = best.contains(favourite) ? favourite : best.get(random.nextInt(best.size()));
+        String chosen = best.contains(favourite) ? favourite : nearestOf(best, random);
         if (avoided.isEmpty() || !connected.contains(favourite)) {
             favourite = chosen;
         }

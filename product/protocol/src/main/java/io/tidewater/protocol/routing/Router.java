@@ -47,7 +47,9 @@ public final class Router implements Caller, AutoCloseable {
         this.scheduler = scheduler;
         this.options = options;
         this.nodes = new Nodes(
-                seeds, options.relayed() ? new TokenBucket(3, Duration.ofSeconds(20), scheduler::nanoTime) : null);
+                seeds,
+                options.zone(),
+                options.relayed() ? new TokenBucket(3, Duration.ofSeconds(20), scheduler::nanoTime) : null);
         this.dispatcher = new Dispatcher(transport, scheduler, nodes, options.relayed());
         transport.watch(new Transport.Watcher() {
             @Override

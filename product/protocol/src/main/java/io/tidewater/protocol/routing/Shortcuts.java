@@ -36,6 +36,7 @@ final class Shortcuts {
     private boolean hasWritten;
     private long settledNanos;
     private long settleAfterNanos;
+    private long homewardNanos;
     private int spareWaits;
     private long spareWaitNanos;
     private long aloneSinceNanos;
@@ -62,11 +63,45 @@ final class Shortcuts {
             settledNanos = now;
             settleAfterNanos = scheduler.random().nextLong(60 * SECOND_NANOS, 300 * SECOND_NANOS);
             awaitSpare(now);
+            homewardNanos = now;
+        }
+        boolean away = nodes.isAway();
+        if (away ? now - homewardNanos >= 0 : crowded && nodes.isFar(owner)) {
+            String node = nodes.isFar(owner) ? nodes.nearestOf(nodes.near(), scheduler.random()) : owner;
+            scheduler.execute(() -> turnTo(node));
+            awaitHome(now);
+        } else if (!away) {
+            awaitHome(now);
+        }
+        if (nodes.isFar(owner)) {
+            return;
         }
         if (nodes.isEstablished(owner)) {
             settledNanos = now;
         } else if (isLarge(owner, bytes, now) || crowded || now - settledNanos >= settleAfterNanos) {
             settledNanos = now;
+            dial(owner);
+        }
+    }
+
+    /** A zone's jobs all leave their relay in one instant. They come back over a minute, so that it is not swamped again. */
+    private void awaitHome(long now) {
+        homewardNanos = now + settleAfterNanos / 5;
+    }
+
+    private void turnTo(String node) {
+        if (nodes.isSpare(node)) {
+            ask(node);
+        } else if (!dispatcher.relayThrough(node)) {
+            dial(node);
+        }
+    }
+
+    /** The relay may be cut from this owner. */
+    void bypassRelay(String owner) {
+        if (nodes.isBetterRelayed(owner)) {
+            scheduler.execute(() -> turnTo(owner));
+        } else {
             dial(owner);
         }
     }
@@ -84,7 +119,7 @@ final class Shortcuts {
             awaitSpare(now);
             List<String> others = nodes.unopened();
             if (!others.isEmpty()) {
-                String spare = others.get(scheduler.random().nextInt(others.size()));
+                String spare = nodes.nearestOf(others, scheduler.random());
                 nodes.beginSpare(spare);
                 Replies.ask(transport, spare, RouteSearch.ROUTES);
             }
@@ -114,13 +149,18 @@ final class Shortcuts {
         }
         dialledNanos.put(owner, now);
         nodes.beginShortcut(owner);
-        return Replies.ask(transport, owner, RouteSearch.ROUTES)
+        return ask(owner);
+    }
+
+    private CompletableFuture<?> ask(String node) {
+        long now = scheduler.nanoTime();
+        return Replies.ask(transport, node, RouteSearch.ROUTES)
                 .handleAsync(
                         (replies, thrown) -> {
                             if (thrown == null) {
-                                dispatcher.answered(owner, now);
+                                dispatcher.answered(node, now);
                             }
-                            return nodes.endShortcut(owner);
+                            return nodes.endShortcut(node);
                         },
                         scheduler);
     }

@@ -60,6 +60,21 @@
  * if the last connection breaks. If the relay is late, the spare is asked for the routes in place of a dial, and becomes
  * the relay if it answers within 1 s.
  *
+ * <h2>Zones</h2>
+ *
+ * <p>While a client's zone has a live node, it sends its rows to one, which compresses them for owners in other zones.
+ *
+ * <ul>
+ *   <li>Among nodes that are otherwise equal, as relays or as spares, it takes one of its zone. A prompt node of another zone
+ *       still goes before a late one of its own.
+ *   <li>While the relay is of its zone and prompt, appends for other zones go through it, even if their owner is connected.
+ *       Such an owner is dialled only if the relay may be cut from it, and then becomes the relay.
+ *   <li>If the relay is of another zone at the first write, or has been for 12 to 60 s, the client turns to a node of its own:
+ *       the owner if that is one, and otherwise any.
+ * </ul>
+ *
+ * <h2>Load balancers and strangers</h2>
+ *
  * <p>A URL at which a node of another name answers is taken for a load balancer. Until the client has reached a node
  * by its own address, it sends scans there too, and leaves a relay by dialling the same URL again, for up to three
  * connections.

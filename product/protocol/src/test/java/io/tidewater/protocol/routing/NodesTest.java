@@ -18,7 +18,7 @@ class NodesTest {
 
     @Test
     void aClientKeepsToOneNode() {
-        var nodes = new Nodes(thirty, null);
+        var nodes = new Nodes(thirty, null, null);
 
         assertThat(Stream.generate(() -> nodes.choose(Set.of(), random))
                         .limit(100)
@@ -28,7 +28,7 @@ class NodesTest {
 
     @Test
     void aCrowdSpreadsOverAllNodes() {
-        assertThat(Stream.generate(() -> new Nodes(thirty, null).choose(Set.of(), random))
+        assertThat(Stream.generate(() -> new Nodes(thirty, null, null).choose(Set.of(), random))
                         .limit(1000)
                         .distinct())
                 .hasSize(30);
@@ -36,7 +36,7 @@ class NodesTest {
 
     @Test
     void aDialThatIsRefusedIsGivenBackButNotOneThatTheClientDrops() {
-        var nodes = new Nodes(List.of("a", "b", "c"), new TokenBucket(3, Duration.ofSeconds(20), () -> 0));
+        var nodes = new Nodes(List.of("a", "b", "c"), null, new TokenBucket(3, Duration.ofSeconds(20), () -> 0));
         var random = new Random(1);
         nodes.changed("a", Health.SLOW);
 

@@ -41,6 +41,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private final FrameCodec codec;
     private final ProtocolVersion version;
     private final boolean ofPeer;
+    private final @Nullable Crossing crossing;
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
@@ -57,12 +58,14 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
             FrameCodec codec,
             ProtocolVersion version,
             boolean ofPeer,
+            @Nullable Crossing crossing,
             Sessions.Port port,
             Function<Pipe, Session> opener) {
         super(codec, true);
         this.codec = codec;
         this.version = version;
         this.ofPeer = ofPeer;
+        this.crossing = crossing;
         this.port = port;
         this.opener = opener;
         this.reader = new FrameReader(codec, true, this);
@@ -76,6 +79,12 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         super.handlerAdded(context);
+        if (crossing != null) {
+            context.pipeline().addFirst(crossing);
+            if (crossing.isCompressed()) {
+                compress();
+            }
+        }
         session = opener.apply(this);
         session.servesToken(grant, BINDINGS);
         context.channel().closeFuture().addListener(_ -> context.executor().execute(session()::closed));

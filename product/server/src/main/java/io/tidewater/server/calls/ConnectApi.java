@@ -1,6 +1,7 @@
 package io.tidewater.server.calls;
 
 import io.netty.channel.EventLoop;
+import io.tidewater.api.cluster.Zones;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.http.FramePipe;
@@ -13,6 +14,7 @@ import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.ProtocolVersion;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.RequestHead;
+import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Parameters;
 import io.tidewater.server.http.Upgraded;
@@ -34,6 +36,10 @@ public final class ConnectApi {
     private final Function<LoopScheduler, Relay> relays;
     private final Map<EventLoop, OfLoop> byLoop = new ConcurrentHashMap<>();
 
+    private final Crossing jobs = new Crossing(false);
+    private final Crossing peers = new Crossing(true);
+    private @Nullable String zone;
+
     private record OfLoop(Sessions sessions, Relay relay) {}
 
     public interface Services {
@@ -45,6 +51,20 @@ public final class ConnectApi {
         this.relays = relays;
         this.services = services;
         this.port = port;
+    }
+
+    /** Tells it the node's zone, before it serves. */
+    public ConnectApi inZone(@Nullable String own) {
+        zone = own;
+        return this;
+    }
+
+    public Crossing jobsOfOtherZones() {
+        return jobs;
+    }
+
+    public Crossing peersOfOtherZones() {
+        return peers;
     }
 
     /** A full node still takes connections, since it is on them that it says who may send what. */
@@ -75,7 +95,10 @@ public final class ConnectApi {
         }
         var version = ProtocolVersion.chosenFor(head.header(ProtocolVersion.HEADER));
         boolean direct = CallsApi.isDirect(head);
-        return loop -> new ClientSocket(codec, version, peer != null, port, pipe -> {
+        // A few bytes can stand for many, so only a node may send compressed ones.
+        Crossing kind = peer != null && grant.allows(Role.NODE, Grant.EVERYWHERE) ? peers : jobs;
+        Crossing crossing = Zones.areApart(zone, head.header(Zones.HEADER)) ? kind : null;
+        return loop -> new ClientSocket(codec, version, peer != null, crossing, port, pipe -> {
             OfLoop shared = byLoop.computeIfAbsent(loop, this::equip);
             return shared.sessions.open(pipe, services.serviceFor(grant, direct ? null : shared.relay, peer), !direct);
         });

@@ -56,7 +56,8 @@ final class Visibility {
                         node.pool(),
                         new NodeStatus.Stalled(node.stalled().count(), List.of()),
                         node.format(),
-                        node.report()))
+                        node.report(),
+                        node.zone()))
                 .toList();
         return new Reply.Status(
                 nodes, status.silent(), status.routes(), status.settled(), status.placer(), status.aside());

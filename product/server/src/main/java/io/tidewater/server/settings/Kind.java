@@ -1,5 +1,6 @@
 package io.tidewater.server.settings;
 
+import io.tidewater.api.cluster.Zones;
 import io.vertx.core.net.HostAndPort;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,10 @@ public record Kind<T>(String unit, String expected, Function<String, T> parser, 
 
     static final Kind<String> TEXT = new Kind<>("TEXT", "some text", text -> text);
     static final Kind<String> URL = new Kind<>("URL", "a URL without a user name or password", Kind::withoutPassword);
+    static final Kind<String> ZONE = new Kind<>("NAME", Zones.SPELLING, text -> {
+        check(Zones.isName(text));
+        return text;
+    });
     static final Kind<Path> PATH = new Kind<>("PATH", "a path", Path::of);
     static final Kind<Boolean> BOOLEAN = new Kind<>("BOOLEAN", "true or false", Kind::truth);
     static final Kind<Integer> COUNT =

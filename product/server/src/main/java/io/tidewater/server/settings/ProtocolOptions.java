@@ -9,7 +9,9 @@ import java.util.function.Function;
 final class ProtocolOptions {
     private record Tunable<T>(Setting<T> setting, BiFunction<Settings.Builder, T, Settings.Builder> setter) {
         Settings.Builder apply(Settings.Builder builder, ServerSettings chosen) {
-            return setter.apply(builder, chosen.get(setting));
+            return chosen.find(setting)
+                    .map(value -> setter.apply(builder, value))
+                    .orElse(builder);
         }
     }
 
@@ -86,6 +88,13 @@ final class ProtocolOptions {
                     Settings::standby,
                     Settings.Builder::standby,
                     "Whether a node follows the logs and keeps the packs of the shards that it would take if another node died."),
+            new Tunable<>(
+                    new Setting<>(
+                            "zone",
+                            Kind.ZONE,
+                            "",
+                            "The node's availability zone. Its shards then get standbys in other zones, jobs of its zone send their rows to it, and it compresses what it sends to other zones' nodes."),
+                    Settings.Builder::zone),
             new Tunable<>(
                     new Setting<>(
                             "row-memory",

@@ -62,6 +62,7 @@ class HealthTest {
                 pool,
                 NodeStatus.Stalled.NOTHING,
                 0,
+                null,
                 null);
         return new Reply.Status(
                 List.of(other), List.of(), List.of(ShardId.root(0, 1).routeTo("b")), settled, "b", List.of());

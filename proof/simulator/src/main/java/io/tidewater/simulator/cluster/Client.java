@@ -26,6 +26,7 @@ import io.tidewater.core.scan.ScanFailures;
 import io.tidewater.core.scan.ScanPlan;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
+import io.tidewater.protocol.routing.RouterOptions;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.check.Batch;
 import io.tidewater.simulator.check.Promise;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A process that uses the real client library, and has everything that it is told checked against the promises. */
 public final class Client {
@@ -79,10 +81,18 @@ public final class Client {
     }
 
     public Client(Cluster cluster, String name, List<String> urls) {
+        this(cluster, name, urls, cluster.zoneOf(name.hashCode()));
+    }
+
+    public Client(Cluster cluster, String name, List<String> urls, @Nullable String zone) {
         world = cluster.world();
         auditors = cluster.auditors();
         host = new Host(world, name);
-        router = new Router(urls, cluster.network().seenFrom(host), host);
+        router = new Router(
+                urls,
+                cluster.network().seenFrom(host),
+                host,
+                RouterOptions.defaults().inZone(zone));
         tables = new Tables(router, host);
         checkpoints = new Checkpoints(router, host);
         store = new RetryingStore(cluster.store().seenFrom(host), host);

@@ -45,6 +45,7 @@ public final class Cluster {
     private final Map<TableName, Long> healedAt = new HashMap<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
     private Settings settings;
+    private int zones;
     private long heapBytes;
     private boolean clientsHaveTokens;
     private long budgetBytes = 256 << 20;
@@ -118,15 +119,25 @@ public final class Cluster {
         return newestLevel;
     }
 
+    /** Machines and clients that are added from now on are dealt to so many zones. */
+    public void setZones(int count) {
+        zones = count;
+    }
+
+    @Nullable
+    String zoneOf(int number) {
+        return zones == 0 ? null : "zone-" + Math.floorMod(number, zones);
+    }
+
     public Machine addMachine() {
-        var machine = new Machine(this, "node-" + machines.size());
+        var machine = new Machine(this, "node-" + machines.size(), zoneOf(machines.size()));
         machines.add(machine);
         return machine;
     }
 
     /** Starts a second machine under the same address, which leads to the new one from now on. */
     public Machine addTwinOf(Machine first) {
-        var twin = new Machine(this, first.address());
+        var twin = new Machine(this, first.address(), first.zone());
         machines.add(twin);
         return twin;
     }

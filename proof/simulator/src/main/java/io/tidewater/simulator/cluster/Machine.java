@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An address, a disk and a clock, on which a real {@link Node} runs, dies and runs again. */
 public final class Machine {
@@ -42,6 +43,7 @@ public final class Machine {
     private final Cluster cluster;
     private final World world;
     private final String address;
+    private final @Nullable String zone;
     private final Disk disk;
     private Duration clockError = Duration.ZERO;
     private int newestLevel;
@@ -53,8 +55,9 @@ public final class Machine {
     @SuppressWarnings("NullAway.Init") // launch
     private Budget requestMemory;
 
-    Machine(Cluster cluster, String address) {
+    Machine(Cluster cluster, String address, @Nullable String zone) {
         this.cluster = cluster;
+        this.zone = zone;
         this.world = cluster.world();
         this.address = address;
         this.newestLevel = cluster.newestLevel();
@@ -66,6 +69,10 @@ public final class Machine {
 
     public String address() {
         return address;
+    }
+
+    public @Nullable String zone() {
+        return zone;
     }
 
     public Disk disk() {
@@ -150,7 +157,7 @@ public final class Machine {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 },
                 new ClusterLevel(newestLevel));
-        var launched = new Node(address, cluster.settings(), memory, environment);
+        var launched = new Node(address, cluster.settings().inZone(zone), memory, environment);
         Scheduler sockets = process.newThread();
         var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));
         requestMemory = port.requestMemory();

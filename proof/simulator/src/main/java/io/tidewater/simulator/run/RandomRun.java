@@ -25,6 +25,8 @@ public final class RandomRun {
 
     private static final int SEEDS_FOR_ONE_LARGE_CLUSTER = 20;
 
+    private static final int SEEDS_FOR_ONE_IN_ZONES = 7;
+
     private RandomRun() {}
 
     /**
@@ -68,6 +70,7 @@ public final class RandomRun {
         if (Rollout.runIn(seed)) {
             cluster.install(Levels.LOWEST);
         }
+        cluster.setZones(seed % SEEDS_FOR_ONE_IN_ZONES == 0 ? 3 : 0);
         for (int machines = dice.pick(sizes); machines > 0; machines--) {
             cluster.addMachine();
         }

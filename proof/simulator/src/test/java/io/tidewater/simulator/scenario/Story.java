@@ -64,19 +64,29 @@ final class Story implements AutoCloseable {
         return new Story(settings, tablets, new World(1, null), level);
     }
 
+    /** So many nodes, dealt to three zones. */
+    static Story inZones(int nodes, Settings.Builder settings, int tablets, long seed) {
+        return new Story(settings, tablets, new World(seed, null), Levels.NEWEST, nodes, 3);
+    }
+
     private Story(Settings.Builder settings, int tablets, World world, int level) {
+        this(settings, tablets, world, level, 3, 0);
+    }
+
+    private Story(Settings.Builder settings, int tablets, World world, int level, int nodes, int zones) {
         this.world = world;
         cluster = new Cluster(world, settings.build());
         cluster.install(level);
+        cluster.setZones(zones);
         ending = new Ending(cluster);
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < nodes; i++) {
             cluster.addMachine();
         }
         client = newClient();
         await(client.createTable(ORDERS, tablets));
         until(() -> cluster.machines().stream()
                 .allMatch(machine -> await(ask(machine, new Call.GetStatus())) instanceof Reply.Status status
-                        && status.nodes().size() == 3
+                        && status.nodes().size() == nodes
                         && status.settled()));
     }
 

@@ -29,7 +29,26 @@ public record Sample(
             StoreRequests requests,
             long lateAnswers,
             long objects,
-            long storedBytes) {}
+            long storedBytes,
+            Traffic traffic) {}
+
+    /** The bytes that have crossed between zones, on jobs' connections and on those between nodes. */
+    public record Traffic(long jobBytes, long nodeBytes) {
+        public static final Traffic NONE = new Traffic(0, 0);
+
+        public Traffic plus(Traffic other) {
+            return new Traffic(jobBytes + other.jobBytes, nodeBytes + other.nodeBytes);
+        }
+
+        public Traffic minus(Traffic other) {
+            return new Traffic(jobBytes - other.jobBytes, nodeBytes - other.nodeBytes);
+        }
+
+        /** At AWS's price: a cent for each GiB that leaves a zone, and another for entering the next. */
+        public double dollars() {
+            return (jobBytes + nodeBytes) * 0.02 / (1 << 30);
+        }
+    }
 
     /** The nodes' requests. A HEAD counts as a GET, whose price it has. */
     public record StoreRequests(long put, long get, long list, long delete, long throttled) {

@@ -33,7 +33,7 @@ final class CheckpointClient {
         long began = stage.clock().micros();
         var checks = new ArrayList<Runnable>();
         stage.lull().clientCame();
-        try (Tidewater client = stage.dataset().access().connect(this::observed)) {
+        try (Tidewater client = stage.dataset().access().connect(arrival.number(), this::observed)) {
             if (arrival.commit() == null) {
                 checkpoint(client, began);
             } else {

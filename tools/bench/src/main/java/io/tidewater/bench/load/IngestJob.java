@@ -74,7 +74,7 @@ final class IngestJob {
         stage.clock().sleepUntil(outage.fromMicros());
         vanish();
         stage.clock().sleepUntil(outage.untilMicros());
-        client = stage.dataset().access().connect();
+        client = stage.dataset().access().connect(job.number());
         flush = job.flushes().firstAtOrAfter(outage.untilMicros());
         StreamOptions options = StreamOptions.defaults().withEpoch(epoch);
         for (Feed feed : feeds) {

@@ -78,7 +78,7 @@ final class Setup {
     }
 
     private CompletableFuture<IngestJob.Ready> open(Job job) {
-        Tidewater client = dataset.access().connect();
+        Tidewater client = dataset.access().connect(job.number());
         List<CompletableFuture<StreamWriter>> writers =
                 job.streams().stream().map(stream -> open(client, stream)).toList();
         return CompletableFuture.allOf(writers.toArray(CompletableFuture<?>[]::new))

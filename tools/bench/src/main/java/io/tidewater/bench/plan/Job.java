@@ -1,5 +1,6 @@
 package io.tidewater.bench.plan;
 
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.bench.workload.Workload.Preempt;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +8,11 @@ import java.util.List;
 
 /** One ingest job: a client that flushes its streams on a schedule, and is sometimes preempted. */
 public record Job(Flushes flushes, int maxBatchRows, List<Stream> streams, List<Outage> outages) {
+    /** It stays the same through restarts, and its remainders are spread evenly. */
+    public int number() {
+        return streams.isEmpty() ? 0 : HashSpace.mix(streams.getFirst().number()) >>> 1;
+    }
+
     /** The job vanishes at {@code fromMicros}, returns at {@code untilMicros}, and replays from {@code replayFromMicros}. */
     public record Outage(long fromMicros, long untilMicros, long replayFromMicros) {}
 

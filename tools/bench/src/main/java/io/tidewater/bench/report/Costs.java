@@ -2,6 +2,7 @@ package io.tidewater.bench.report;
 
 import io.tidewater.bench.history.Sample;
 import io.tidewater.bench.history.Sample.StoreRequests;
+import io.tidewater.bench.history.Sample.Traffic;
 import io.tidewater.bench.history.Sample.Usage;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,25 @@ final class Costs {
     @Nullable
     Double dollarsPerHour() {
         return rateOf(usage -> usage.requests().dollars() * 3600);
+    }
+
+    @Nullable
+    Traffic traffic() {
+        return steps.stream()
+                .map(step -> step.after.traffic().minus(step.before.traffic()))
+                .reduce(Traffic::plus)
+                .orElse(null);
+    }
+
+    @Nullable
+    Double trafficDollarsPerHour() {
+        return rateOf(usage -> usage.traffic().dollars() * 3600);
+    }
+
+    /** What the store held at the end, at S3 Standard's $0.023 for a GiB. */
+    @Nullable
+    Double storageDollarsPerMonth() {
+        return steps.isEmpty() ? null : rounded(steps.getLast().after.storedBytes() * 0.023 / (1 << 30));
     }
 
     @Nullable

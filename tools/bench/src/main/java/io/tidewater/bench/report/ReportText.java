@@ -3,6 +3,7 @@ package io.tidewater.bench.report;
 import io.tidewater.api.text.Words;
 import io.tidewater.bench.history.Latencies.Summary;
 import io.tidewater.bench.history.Sample.StoreRequests;
+import io.tidewater.bench.history.Sample.Traffic;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -106,6 +107,15 @@ final class ReportText {
                     requests.delete(),
                     requests.throttled(),
                     figure(report.steadyStoreDollarsPerHour()));
+            add("storage      $%s a month for what is stored at the end", figure(report.storageDollarsPerMonth()));
+            Traffic traffic = report.crossZone();
+            if (traffic != null && !traffic.equals(Traffic.NONE)) {
+                add(
+                        "zones        %,d MB crossed from jobs and %,d MB between nodes; $%s an hour",
+                        traffic.jobBytes() / 1_000_000,
+                        traffic.nodeBytes() / 1_000_000,
+                        figure(report.trafficDollarsPerHour()));
+            }
             add(
                     "nodes        %s cores when steady, %s overall; at most %,d MB each; oldest unmerged row %s s",
                     figure(report.nodeCpuCores()),

@@ -7,6 +7,7 @@ import io.tidewater.bench.history.FaultEvent;
 import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.history.Sample;
 import io.tidewater.bench.history.Sample.StoreRequests;
+import io.tidewater.bench.load.Access;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Strike;
 import io.tidewater.bench.workload.Fault;
@@ -48,13 +49,14 @@ public final class OwnRig implements Rig {
     private final StoreLinks links = new StoreLinks();
     private final List<Member> founders;
     private final Pages pages;
+    private final TrafficMeter traffic;
     private final int buckets;
     private final int machineCores = Runtime.getRuntime().availableProcessors();
     private final int blobCores;
     private final Faults faults;
 
     /** Starts nothing yet. */
-    public OwnRig(Plan plan, ClusterOptions options, BiConsumer<Long, String> narration) {
+    public OwnRig(Plan plan, ClusterOptions options, int zones, BiConsumer<Long, String> narration) {
         this.plan = plan;
         this.cluster = new LocalCluster(options);
         cluster.blob().set("sync", "false");
@@ -72,6 +74,9 @@ public final class OwnRig implements Rig {
                     : Optional.empty();
             proxy.ifPresent(proxies::add);
             proxy.ifPresent(front -> node.set("advertise", front.address()));
+            if (zones > 0) {
+                node.set("zone", Access.zoneOf(nodes.size(), zones));
+            }
             nodes.add(new Victim(node, blob, cuts, proxy));
             nodeMeters.add(new ProcessMeter());
         }
@@ -85,6 +90,7 @@ public final class OwnRig implements Rig {
                 .toList();
         this.buckets = options.buckets();
         this.pages = new Pages(cluster);
+        this.traffic = new TrafficMeter(zones > 0 ? cluster.nodes() : List.of(), pages);
         this.faults = new Faults(
                 plan.workload(),
                 nodes,
@@ -236,7 +242,8 @@ public final class OwnRig implements Rig {
                         .reduce(StoreRequests.NONE, StoreRequests::plus),
                 stats.lateAnswers(),
                 stats.objects(),
-                stats.bytes());
+                stats.bytes(),
+                traffic.total());
     }
 
     public BackupDrill backupDrill(Consumer<String> narration) {
@@ -258,6 +265,7 @@ public final class OwnRig implements Rig {
             cluster.close();
             proxies.forEach(PeerProxy::close);
             links.close();
+            traffic.close();
             pages.close();
             probe.close();
         }

@@ -41,7 +41,8 @@ class LimitsTest {
 
     private static Sample sample(int second, long loadFullMs, long blobFullMs, long lateAnswers) {
         var requests = new Sample.StoreRequests(8000L * second, 0, 0, 0, 0);
-        var usage = new Sample.Usage(List.of(0.0), List.of(0L), 0, 0, 0, requests, lateAnswers, 0, 0);
+        var usage =
+                new Sample.Usage(List.of(0.0), List.of(0L), 0, 0, 0, requests, lateAnswers, 0, 0, Sample.Traffic.NONE);
         return new Sample(second, usage, null, new Sample.Strain(loadFullMs, blobFullMs));
     }
 }

@@ -149,7 +149,7 @@ public final class FailureDetector {
             return;
         }
         NodeStatus before = peer.dead ? null : peer.status;
-        peer.note(status);
+        peers.note(peer, status);
         highWater.saw(status);
         peer.aliveNanos = loop.nanoTime();
         if (peer.dead) {

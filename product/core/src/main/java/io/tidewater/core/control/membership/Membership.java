@@ -10,6 +10,7 @@ import io.tidewater.core.runtime.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Wires together the parts that tell a node about its peers, and gives each its turn at every tick. Runs on the loop. */
 public final class Membership {
@@ -29,14 +30,19 @@ public final class Membership {
 
     /** @param onChange called when a peer dies, or says something new about which shards it has */
     public Membership(
-            String address, Environment env, Timing timing, Supplier<NodeStatus> ownStatus, Runnable onChange) {
+            String address,
+            @Nullable String zone,
+            Environment env,
+            Timing timing,
+            Supplier<NodeStatus> ownStatus,
+            Runnable onChange) {
         this.loop = env.loop();
         this.timing = timing;
         this.highWater = new HighWaterMarks(env.store(), () -> loop.sleep(timing.suspicion()));
         this.heartbeats = new Heartbeats(env, timing);
         this.heartbeat = new OwnHeartbeat(address, loop, timing, heartbeats, highWater, ownStatus);
         this.handshake = new PeerHandshake(loop, timing, heartbeats, ownStatus, heartbeat::beat);
-        this.peers = new Peers(address, loop, timing);
+        this.peers = new Peers(address, zone, loop, timing);
         this.delay = new OwnDelay(timing, peers, new Lag(loop, timing));
         this.detector = new FailureDetector(address, loop, timing, peers, delay, heartbeats, highWater, onChange);
         this.pinger = new Pinger(env, timing, peers, detector, ownStatus);

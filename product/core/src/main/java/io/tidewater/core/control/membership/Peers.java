@@ -5,8 +5,10 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.runtime.Timing;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,9 +25,11 @@ public final class Peers {
     private final Scheduler loop;
     private final Timing timing;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
+    private final Map<String, String> zones = new HashMap<>();
     private boolean ringChanged;
 
-    Peers(String address, Scheduler loop, Timing timing) {
+    Peers(String address, @Nullable String zone, Scheduler loop, Timing timing) {
+        zones.compute(address, (_, _) -> zone);
         this.address = address;
         this.loop = loop;
         this.timing = timing;
@@ -121,6 +125,21 @@ public final class Peers {
     void discovered(Set<String> listed) {
         listed.stream().filter(other -> !other.equals(address)).forEach(this::at);
         ringChanged |= peers.values().removeIf(peer -> peer.dead && !listed.contains(peer.address));
+        zones.keySet().removeIf(other -> !other.equals(address) && !peers.containsKey(other));
+    }
+
+    /** Takes in a peer's status. One that was read from a heartbeat has no zone, so the zone that its run gave before stays. */
+    void note(Peer peer, NodeStatus status) {
+        NodeStatus last = peer.status;
+        boolean lacksZone = status.zone() == null
+                && last != null
+                && last.zone() != null
+                && last.run().equals(status.run());
+        String before = zones.get(peer.address);
+        String zone = lacksZone ? before : status.zone();
+        peer.note(lacksZone ? status.inZone(zone) : status);
+        zones.compute(peer.address, (_, _) -> zone);
+        ringChanged |= !Objects.equals(before, zone);
     }
 
     void setDead(Peer peer, boolean dead) {
@@ -155,8 +174,8 @@ public final class Peers {
                 .filter(peer -> !peer.dead)
                 .map(peer -> peer.address)
                 .toList();
-        var everyone = new Ring(Stream.concat(live.stream(), dead().stream()));
-        var living = new Ring(live.stream());
+        var everyone = new Ring(Stream.of(live, dead(), List.of(address)).flatMap(List::stream), zones);
+        var living = new Ring(Stream.concat(live.stream(), Stream.of(address)), zones);
         Set<String> neighbours = Stream.of(
                         everyone.after(address, Ring.REACH),
                         everyone.before(address, Ring.REACH),

@@ -3,16 +3,19 @@ package io.tidewater.core.control.placement;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
+import io.tidewater.api.cluster.Zones;
 import io.tidewater.core.control.membership.Peers;
 import io.tidewater.core.control.membership.Ring;
 import io.tidewater.core.format.ClusterMap;
 import io.tidewater.core.format.ShardId;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ public final class ClusterView {
     private final Map<String, ClusterMap.Assignment> places;
     private final Map<String, Holder> holders = new HashMap<>();
     private final Map<String, NodeStatus> takers = new LinkedHashMap<>();
+    private final Map<String, String> zones = new TreeMap<>();
     private final Ring everyone;
     private final Ring takersRing;
 
@@ -48,6 +52,7 @@ public final class ClusterView {
         this.silent = silent;
         this.places = map.placesByShard();
         for (NodeStatus node : live) {
+            zones.compute(node.address(), (_, _) -> node.zone());
             for (ShardStatus shard : node.shards()) {
                 holders.merge(shard.id(), new Holder(node, shard), (a, b) -> CREDIBILITY.compare(a, b) >= 0 ? a : b);
             }
@@ -64,8 +69,8 @@ public final class ClusterView {
                         .orElse(0)
                 * Math.max(places.size(), holders.size());
         (suffice(sound, able.size(), load) ? sound : able).forEach(node -> takers.put(node.address(), node));
-        everyone = new Ring(Stream.concat(live.stream().map(NodeStatus::address), silent.stream()));
-        takersRing = new Ring(takers.keySet().stream());
+        everyone = new Ring(Stream.concat(live.stream().map(NodeStatus::address), silent.stream()), zones);
+        takersRing = new Ring(takers.keySet().stream(), zones);
     }
 
     /** Whether some of so many nodes can do without the rest. */
@@ -86,6 +91,11 @@ public final class ClusterView {
         return silent;
     }
 
+    /** Those of the live nodes that have one, by address. */
+    public Map<String, String> zones() {
+        return Collections.unmodifiableMap(zones);
+    }
+
     public ClusterMap.@Nullable Assignment placeOf(String shard) {
         return places.get(shard);
     }
@@ -99,17 +109,24 @@ public final class ClusterView {
         return List.copyOf(takers.values());
     }
 
-    /** The takers that may stand by for a node. They watch it and each other, so they agree on who is dead. */
-    List<String> neighboursOf(String address) {
-        List<String> near = everyone.after(address, Ring.REACH).stream()
+    /**
+     * The takers that may stand by for a node. They watch it and each other, so they agree on who is dead. Those of its own zone
+     * would be lost with it, and are left out if there are others.
+     */
+    List<String> neighboursOf(String address, @Nullable String zone) {
+        List<String> ring = everyone.after(address, zone, Ring.REACH).stream()
                 .filter(takers::containsKey)
                 .toList();
-        return near.isEmpty() ? takersRing.after(address, Ring.REACH / 2) : near;
+        List<String> near = ring.isEmpty() ? takersRing.after(address, zone, Ring.REACH / 2) : ring;
+        List<String> apart = near.stream()
+                .filter(other -> Zones.areApart(zone, zones.get(other)))
+                .toList();
+        return apart.isEmpty() ? near : apart;
     }
 
     /** Who takes over from this holder: the map's standby, or without one a neighbour. */
     Optional<String> standbyOf(Holder holder) {
-        List<String> near = neighboursOf(holder.node().address());
+        List<String> near = neighboursOf(holder.node().address(), holder.node().zone());
         return Optional.ofNullable(placeOf(holder.shard().id()))
                 .map(ClusterMap.Assignment::standby)
                 .filter(near::contains)

@@ -416,7 +416,7 @@ public final class Placement {
 
     /** Spreads a node's shards evenly over its neighbours. A standby is kept if it can be, since a new one must read the log. */
     private Map<String, String> standbysFor(NodeStatus node) {
-        List<String> near = view.neighboursOf(node.address());
+        List<String> near = view.neighboursOf(node.address(), node.zone());
         var standbys = new HashMap<String, String>();
         if (near.isEmpty()) {
             return standbys;

@@ -126,7 +126,8 @@ public final class Placer {
 
     private static Optional<String> deputyIn(ClusterView view) {
         ClusterMap.Member last = view.map().placer();
-        return view.neighboursOf(last == null ? "" : last.address()).stream().findFirst();
+        return view.neighboursOf(last == null ? "" : last.address(), null).stream()
+                .findFirst();
     }
 
     /** The nodes that judge the reports: the placer, and the one that would replace it. */

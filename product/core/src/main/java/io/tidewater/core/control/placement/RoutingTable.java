@@ -156,7 +156,8 @@ public final class RoutingTable {
                 List.copyOf(fresh.values()),
                 live.stream().map(NodeStatus::address).toList(),
                 live.stream().map(NodeStatus::run).toList(),
-                cluster);
+                cluster,
+                view.zones().isEmpty() ? null : view.zones());
         if (!next.equals(routes)) {
             routes = next;
             changedNanos = loop.nanoTime();

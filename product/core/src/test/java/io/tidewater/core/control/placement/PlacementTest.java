@@ -571,7 +571,8 @@ class PlacementTest {
                         new PoolStatus(1, 0, 0, 0, 0, 0),
                         NodeStatus.Stalled.NOTHING,
                         2,
-                        knownByHeartbeat.contains(node.getKey()) ? null : reportOf(node.getKey())))
+                        knownByHeartbeat.contains(node.getKey()) ? null : reportOf(node.getKey()),
+                        null))
                 .toList();
     }
 
