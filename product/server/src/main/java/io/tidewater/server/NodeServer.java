@@ -270,7 +270,7 @@ public final class NodeServer implements AutoCloseable {
                 port,
                 loop -> node.relaying().on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
         endpoints.add(connect.inZone(settings.protocol().zone()).endpoint());
-        metrics.watch(connect);
+        metrics.watchCrossings(connect.jobsOfOtherZones()::bytes, connect.peersOfOtherZones()::bytes);
         listener.paceBy(connect::unansweredCalls, settings.protocol().gather());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         var urls = new FileUrls(

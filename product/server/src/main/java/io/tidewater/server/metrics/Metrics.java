@@ -19,7 +19,6 @@ import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.TakeoverPhase;
 import io.tidewater.server.cache.DiskPackCache;
-import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.files.ScanCounts;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
@@ -102,14 +101,14 @@ public final class Metrics {
         counter("scan_rows_linked", "Rows for which it gave a signed URL", scans.linked()::sum);
     }
 
-    public void watch(ConnectApi connect) {
+    public void watchCrossings(LongSupplier ofJobs, LongSupplier ofNodes) {
         CounterWithCallback.builder()
                 .name(PREFIX + "cross_zone_bytes_total")
                 .help("Bytes, both ways, on the connections that were opened to this node from other zones")
                 .labelNames("from")
                 .callback(report -> {
-                    report.call((double) connect.jobsOfOtherZones().bytes(), "job");
-                    report.call((double) connect.peersOfOtherZones().bytes(), "node");
+                    report.call((double) ofJobs.getAsLong(), "job");
+                    report.call((double) ofNodes.getAsLong(), "node");
                 })
                 .register(registry);
     }
