@@ -15,6 +15,7 @@ import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pack.ReadBuffers;
 import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
@@ -119,7 +120,10 @@ public final class NodeServer implements AutoCloseable {
                             System::nanoTime));
             phases.ended("warming up");
             var started = new NodeServer(settings, memory, exposure, storage, opened, newcomer, phases);
-            started.own(warmUp).whileServing(started.node, started.lake::prepareForBursts);
+            started.own(warmUp).whileServing(started.node, () -> {
+                started.lake.prepareForBursts();
+                ReadBuffers.prepareForBursts();
+            });
             return started;
         });
         LOG.info(

@@ -14,10 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,18 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads unmerged rows, from the local cache where it has them and otherwise from the store. Thread-safe. */
 public final class GenerationReader {
-    /** Few pieces of a pass are larger, and an array of their own costs those little beside their work. */
-    private static final int LARGEST_KEPT_BYTES = 4 << 20;
-
-    /** One for each core, but no more than a 64th of the heap. */
-    private static final int MOST_KEPT = Math.clamp(
-            Runtime.getRuntime().maxMemory() / 64 / LARGEST_KEPT_BYTES,
-            1,
-            Runtime.getRuntime().availableProcessors());
-
-    /** The buffers that passes read into. The last one used is taken first, since the processor still has it in its cache. */
-    private final BlockingDeque<byte[]> buffers = new LinkedBlockingDeque<>(MOST_KEPT);
-
     private final ObjectStore store;
     private final PackCache cache;
     private final BlockCodec codec;
@@ -120,12 +106,12 @@ public final class GenerationReader {
         for (PackRange range : ranges) {
             bytes = Math.addExact(bytes, range.length());
         }
-        byte[] buffer = bufferFor(bytes);
+        byte[] buffer = ReadBuffers.take(bytes);
         var checked = new ArrayList<CheckedRange>(ranges.size());
         int at = 0;
         for (PackRange range : ranges) {
             if (!cache.readFromMemory(range, buffer, at)) {
-                keep(buffer);
+                ReadBuffers.giveBack(buffer);
                 return null;
             }
             try {
@@ -136,21 +122,7 @@ public final class GenerationReader {
             }
             at += range.length();
         }
-        return new FetchedRanges(checked, () -> keep(buffer));
-    }
-
-    private byte[] bufferFor(int bytes) {
-        if (bytes > LARGEST_KEPT_BYTES) {
-            return new byte[bytes];
-        }
-        byte[] idle = buffers.pollFirst();
-        return idle != null && idle.length >= bytes ? idle : new byte[Math.min(2 * bytes, LARGEST_KEPT_BYTES)];
-    }
-
-    private void keep(byte[] buffer) {
-        if (buffer.length <= LARGEST_KEPT_BYTES) {
-            var _ = buffers.offerFirst(buffer);
-        }
+        return new FetchedRanges(checked, () -> ReadBuffers.giveBack(buffer));
     }
 
     /** Reads the disk on the caller's thread if the range is cached. */

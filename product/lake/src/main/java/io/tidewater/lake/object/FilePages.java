@@ -28,9 +28,6 @@ public final class FilePages {
     /** A smaller file would waste most of a page. */
     private static final int LEAST_BYTES = PAGE_BYTES / 4;
 
-    /** The collector does not move a larger array either, and a scan can read one in place. */
-    private static final int MOST_BYTES = 2 << 20;
-
     /** Takes back the pages of a file that nobody released, as when its shard was lost before the upload began. */
     private static final Cleaner FORGOTTEN = Cleaner.create();
 
@@ -127,7 +124,7 @@ public final class FilePages {
 
         /** What was written. The caller must see to it that the body is released. */
         public Body finish() {
-            if (size < LEAST_BYTES || size > MOST_BYTES) {
+            if (size < LEAST_BYTES) {
                 var bytes = new byte[size];
                 copy(pages, 0, ByteBuffer.wrap(bytes));
                 return Body.of(bytes);

@@ -41,14 +41,14 @@ public final class LakeStore {
         return new LakeStore(store, recent, own);
     }
 
-    /** The object, if it can be had without a read. */
-    public byte @Nullable [] held(String key) {
-        return recent == null ? null : recent.find(key);
+    /** Whether the object can be had without a read, for now. */
+    public boolean holds(String key) {
+        return recent != null && recent.has(key);
     }
 
     /** The object. Checking it takes about 0.1 ms a megabyte, on the thread that completes the read. */
     public CompletableFuture<byte[]> fetch(String key) {
-        byte[] held = held(key);
+        byte[] held = recent == null ? null : recent.find(key);
         return held != null
                 ? CompletableFuture.completedFuture(held)
                 : noted(store.get(key)).thenApply(bytes -> CheckedKeys.verify(key, bytes));
@@ -79,7 +79,8 @@ public final class LakeStore {
     }
 
     public CompletableFuture<byte[]> fetchRange(String key, long offset, int length) {
-        return noted(store.getRange(key, offset, length));
+        byte[] held = recent == null ? null : recent.findRange(key, offset, length);
+        return held != null ? CompletableFuture.completedFuture(held) : noted(store.getRange(key, offset, length));
     }
 
     private CompletableFuture<byte[]> noted(CompletableFuture<byte[]> read) {

@@ -2,9 +2,11 @@ package io.tidewater.lake.object;
 
 import io.tidewater.api.bytes.Body;
 import io.tidewater.core.port.Lake.Upload;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ public final class RecentFiles {
     private final long memoryBytes;
     private final Shelf inPages = new Shelf();
 
-    /** Manifests, and the smallest and the largest data files. They get the memory that pages have not taken. */
+    /** Manifests, and the smallest data files. They get the memory that pages have not taken. */
     private final Shelf inArrays = new Shelf();
 
     public RecentFiles(long memoryBytes) {
@@ -45,7 +47,27 @@ public final class RecentFiles {
         dropOld();
     }
 
+    synchronized boolean has(String key) {
+        return inPages.files.containsKey(key) || inArrays.files.containsKey(key);
+    }
+
     byte @Nullable [] find(String key) {
+        return read(key, Body::toArray);
+    }
+
+    /** Null also if the file ends before the range does, so that the store gets to say so. */
+    byte @Nullable [] findRange(String key, long offset, int length) {
+        return read(key, body -> {
+            if (offset < 0 || length < 0 || offset + length > body.size()) {
+                return null;
+            }
+            var bytes = new byte[length];
+            body.copyTo((int) offset, ByteBuffer.wrap(bytes));
+            return bytes;
+        });
+    }
+
+    private byte @Nullable [] read(String key, Function<Body, byte @Nullable []> copy) {
         Body body;
         synchronized (this) {
             dropOld();
@@ -56,7 +78,7 @@ public final class RecentFiles {
             body = FilePages.share(kept.body);
         }
         try {
-            return body.toArray();
+            return copy.apply(body);
         } finally {
             body.release();
         }

@@ -26,6 +26,12 @@ public final class PageBlocks {
 
     static final int MOST_ROWS = 1 << 18;
 
+    /**
+     * A connection takes about as long to send this much as the store takes to answer. So in a burst a larger pass makes several files,
+     * which go up side by side. Maintenance will write them again anyway.
+     */
+    private static final long COPIED_FILE_BYTES = 3 << 20;
+
     /** Rows {@code from} up to {@code to} of a batch. */
     record Rows(RowBatch batch, int from, int to, long rowBytes) {
         static long bytesOfEach(RowBatch batch) {
@@ -100,8 +106,11 @@ public final class PageBlocks {
     public static Joined join(Schema schema, Iterator<GroupPart> parts, Effort effort, OutputStream out) {
         try {
             var writer = new ParquetWriter(Shape.full(schema), out, effort);
-            while (!writer.isFull() && parts.hasNext()) {
-                writer.write(parts.next());
+            long room = effort == Effort.COPY ? COPIED_FILE_BYTES : Long.MAX_VALUE;
+            while (room > 0 && !writer.isFull() && parts.hasNext()) {
+                GroupPart part = parts.next();
+                room -= part.sizeBytes();
+                writer.write(part);
             }
             FileSummary summary = writer.finish();
             return new Joined(summary, writer.rawBytes());

@@ -50,7 +50,7 @@ final class Excerpts {
     /** Whether its bytes go with the response. A small file has been fetched whole by now, and checked against its key. */
     static boolean isCopied(Excerpt excerpt, OpenFile file, Handover.Form form) {
         return form == Handover.Form.COPIES
-                || (form == Handover.Form.RANGES && file.isWhole() && excerpt.pageBytes() <= OpenFile.CHEAP_BYTES);
+                || (form == Handover.Form.RANGES && file.isAtHand() && excerpt.pageBytes() <= OpenFile.CHEAP_BYTES);
     }
 
     /** Copying begins only when the result is taken. */

@@ -43,10 +43,6 @@ public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) 
 
     static CompletableFuture<OpenFile> open(LakeStore store, DataFile file) {
         String key = store.keyOf(file.location());
-        byte[] held = store.held(key);
-        if (held != null) {
-            return CompletableFuture.completedFuture(new OpenFile(store, key, file, held));
-        }
         long size = file.fileSizeInBytes();
         CompletableFuture<byte[]> tail = size <= CHEAP_BYTES
                 ? store.fetch(key)
@@ -140,7 +136,12 @@ public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) 
                 });
     }
 
-    boolean isWhole() {
+    /** Whether its pages can be had without a read. */
+    boolean isAtHand() {
+        return isWhole() || store.holds(key);
+    }
+
+    private boolean isWhole() {
         return tail.length == size();
     }
 
