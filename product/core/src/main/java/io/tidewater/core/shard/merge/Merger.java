@@ -13,6 +13,7 @@ import io.tidewater.core.shard.publish.MergePublisher;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps at most one pass going for each of a shard's tablets that has sealed generations, and sends what they commit
- * on to the base table. All that it knows is a hint: a new owner works it out again from the shard's state.
+ * Keeps a pass going for each of a shard's tablets that has sealed generations, and sends what they commit on to the base table. A
+ * checkpoint's pass does not wait for the one before it to be stored and logged, so a tablet has at most two. All that it knows is a hint: a new owner works it out again from the shard's state.
  */
 public final class Merger {
     /** About how fast one pass gets through its rows, uploads included, while a burst shares the cores. */
@@ -40,6 +41,7 @@ public final class Merger {
      * Queued     -> PutOff      a worker would, but the log is stuck; and back once it is not
      * Encoding   -> Committing  its files are made
      * Committing -> Queued      the merge is logged, and more is sealed; otherwise to (none)
+     * Committing -> Queued      a checkpoint wants more. The pass goes on committing as the earlier one
      * either     -> Failed      and after a pause to Queued
      * </pre>
      */
@@ -126,6 +128,11 @@ public final class Merger {
     /** How far the tablet has come with the generations through this one, given that they are not all published. */
     public Progress progressOf(Tablet tablet, long generation) {
         Work work = generation > tablet.generations().mergedThrough() ? works.get(tablet) : null;
+        if (work != null
+                && work.earlier != null
+                && generation <= work.earlier.pass().last()) {
+            work = null;
+        }
         String cause = work == null ? publisher.causeOf(tablet) : work.cause;
         if (cause != null) {
             return new Progress(Progress.State.FAILING, 0, cause, null);
@@ -197,6 +204,10 @@ public final class Merger {
         final Tablet tablet;
         Stage stage = new Queued();
 
+        /** The pass before the one that {@link #stage} is about, until it ends. */
+        @Nullable
+        Committing earlier;
+
         boolean basePrefetched;
 
         int bucket = ANY_BUCKET;
@@ -239,8 +250,23 @@ public final class Merger {
         }
 
         void leavePoolIfUploaded() {
-            if (stage instanceof Committing(Workers.Worker worker, Pass pass) && pass.isUploaded()) {
-                worker.end();
+            for (Stage each : Arrays.asList(earlier, stage)) {
+                if (each instanceof Committing(Workers.Worker worker, Pass pass) && pass.isUploaded()) {
+                    worker.end();
+                }
+            }
+        }
+
+        /** Queues the next pass at once, if a checkpoint needs rows that the one which is committing does not have. */
+        private void overlap() {
+            if (earlier == null
+                    && stage instanceof Committing committing
+                    && demands.generationOf(tablet) > committing.pass().last()
+                    && context.settings().overlapCommits()
+                    && isPassable(tablet)) {
+                earlier = committing;
+                due = latestStart(tablet, demands.deadlineOf(tablet));
+                enqueue();
             }
         }
 
@@ -263,15 +289,16 @@ public final class Merger {
                 case Committing committing -> committing.worker().hasten(due);
                 case Queued _, PutOff _, Failed _ -> {}
             }
+            overlap();
         }
 
         void enqueue() {
 
+            stage = new Queued();
             if (!isPassable(tablet)) {
                 works.remove(tablet);
                 return;
             }
-            stage = new Queued();
             basePrefetched = false;
             bucket = context.bucketForFilesOf(tablet);
             if (isTriggered()) {
@@ -287,7 +314,11 @@ public final class Merger {
                     Math.min(
                             context.settings().passBytes(),
                             PassFiles.PIECES_AT_ONCE * PassChunk.mostBytes(context.settings())),
-                    tablet.generations().bytesThrough(through()));
+                    tablet.generations().bytesThrough(through())
+                            - (earlier == null
+                                    ? 0
+                                    : tablet.generations()
+                                            .bytesThrough(earlier.pass().last())));
         }
 
         @Override
@@ -302,12 +333,20 @@ public final class Merger {
             }
             stage = new Encoding(worker);
             prefetchBase();
-            var pass = new Pass(context, reader, publisher, demands, tablet, through());
+            var pass = new Pass(
+                    context, reader, publisher, demands, tablet, through(), earlier == null ? null : earlier.pass());
             return pass.run(worker, () -> {
                         stage = new Committing(worker, pass);
                         worker.encoded();
+                        overlap();
                     })
-                    .whenComplete((_, failure) -> ended(failure));
+                    .whenComplete((_, failure) -> {
+                        if (earlier != null && earlier.pass().equals(pass)) {
+                            earlierEnded(failure);
+                        } else {
+                            ended(failure);
+                        }
+                    });
         }
 
         void prefetch() {
@@ -320,6 +359,24 @@ public final class Merger {
                 basePrefetched = true;
                 context.env().lake().prefetch(tablet.home().base());
             }
+        }
+
+        /** A later pass that has begun fails with this one. One that has not will take its rows too. */
+        private void earlierEnded(@Nullable Throwable failure) {
+            earlier = null;
+            if (failure == null) {
+                passOnMerges(tablet);
+                overlap();
+            } else {
+                noteFailure(failure);
+            }
+        }
+
+        private void noteFailure(Throwable failure) {
+            cause = context.failures().report("a pass over " + tablet, failure);
+            context.counters().increment(Counters.Count.PASSES_FAILED);
+            // The cause may be that a successor has deleted what this node still believes in (rule R6).
+            context.log().barrier(ShardLog.Pace.GATHER);
         }
 
         private void ended(@Nullable Throwable failure) {
@@ -335,10 +392,7 @@ public final class Merger {
                 return;
             }
             stage = new Failed();
-            cause = context.failures().report("a pass over " + tablet, failure);
-            context.counters().increment(Counters.Count.PASSES_FAILED);
-            // The cause may be that a successor has deleted what this node still believes in (rule R6).
-            context.log().barrier(ShardLog.Pace.GATHER);
+            noteFailure(failure);
             context.chores().retry(failures++, this::enqueue);
         }
     }

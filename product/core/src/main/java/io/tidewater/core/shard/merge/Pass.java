@@ -6,9 +6,11 @@ import io.tidewater.api.checkpoint.CheckpointWork;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
@@ -18,9 +20,14 @@ import io.tidewater.core.shard.state.RowLoan;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** One pass: makes some of a tablet's sealed generations into files, stores them and commits the merge. Runs on the loop. */
+/**
+ * One pass: makes some of a tablet's sealed generations into files, stores them and commits the merge. It may begin while the pass before
+ * it is still committing. Its record then follows that one's in the log, and it fails if that one does. Runs on the loop.
+ */
 final class Pass {
     private final ShardContext context;
     private final MergePublisher publisher;
@@ -34,13 +41,22 @@ final class Pass {
     private final RowLoan loan = new RowLoan();
     private final PassFiles output;
 
+    /** The merge of the pass before, if that was not logged yet when this one began. */
+    private final List<Merge> ahead;
+
+    private final CompletableFuture<Void> aheadSubmitted;
+    private final CompletableFuture<Void> submitted = Futures.pending();
+    private @Nullable Merge merge;
+
+    /** @param before a pass whose files are made, and which has not ended */
     Pass(
             ShardContext context,
             PackReads reader,
             MergePublisher publisher,
             Demands demands,
             Tablet tablet,
-            long through) {
+            long through,
+            @Nullable Pass before) {
         this.context = context;
         this.publisher = publisher;
         this.demands = demands;
@@ -48,10 +64,15 @@ final class Pass {
                 demands.needsMerge(tablet) ? demands.deadlineOf(tablet).nanos() : Long.MAX_VALUE;
         this.tablet = tablet;
         this.generations = new ArrayList<>();
-        long last =
-                Math.min(through, tablet.cuts().lastBeside(tablet.generations().mergedThrough() + 1));
+        this.ahead = before == null ? List.of() : List.of(Objects.requireNonNull(before.merge));
+        this.aheadSubmitted = before == null ? Futures.done() : before.submitted;
+        long first = 1 + Math.max(tablet.generations().mergedThrough(), before == null ? 0 : before.last());
+        long last = Math.min(through, tablet.cuts().lastBeside(first));
         long bytes = 0;
         for (Generation generation : tablet.generations().unmerged(loan)) {
+            if (generation.number() < first) {
+                continue;
+            }
             bytes += generation.bytes();
             if (generation.number() > last || (bytes > context.settings().passBytes() && !generations.isEmpty())) {
                 break;
@@ -68,9 +89,22 @@ final class Pass {
                         tablet.definition(),
                         uploadId -> output.make(uploadId.keyPrefix(), worker).thenCompose(files -> {
                             loan.end();
+                            var made = new Merge(
+                                    tablet.index(), generations.getFirst().number(), last(), files);
+                            merge = made;
                             encoded.run();
-                            return commit(files, uploadId.number(), worker);
-                        }));
+                            return commit(made, uploadId.number(), worker);
+                        }))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        submitted.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    /** The number of its last generation. */
+    long last() {
+        return generations.getLast().number();
     }
 
     boolean isUploaded() {
@@ -78,26 +112,29 @@ final class Pass {
     }
 
     /** Rule R8: the record is submitted only after the files are stored. */
-    private CompletableFuture<Void> commit(List<DataFile> files, long upload, Workers.Worker worker) {
-        var merge = new Merge(
-                tablet.index(),
-                generations.getFirst().number(),
-                generations.getLast().number(),
-                files);
+    private CompletableFuture<Void> commit(Merge made, long upload, Workers.Worker worker) {
+        List<DataFile> files = made.files();
         long rows = files.stream().mapToLong(DataFile::rows).sum();
         UnmergedRows.requireAll(tablet.definition(), generations, rows);
-        CompletableFuture<Void> stored = output.stored();
         long encodedNanos = context.env().loop().nanoTime();
+        var record = new LogRecord.Merged(tablet.ref(), made, upload);
+        var unlogged = new ArrayList<>(ahead);
+        unlogged.add(record.merge().restore());
+        CompletableFuture<Void> ready = output.stored()
+                .thenRun(() -> noteWork(files, worker.begunNanos(), encodedNanos))
+                .thenCompose(_ -> aheadSubmitted);
         return publisher
-                .commitMerge(
-                        tablet,
-                        new LogRecord.Merged(tablet.ref(), merge, upload),
-                        stored.thenRun(() -> noteWork(files, worker.begunNanos(), encodedNanos)),
-                        worker.due())
+                .commitMerge(tablet, unlogged, ready, pace -> submit(record, pace), worker.due())
                 .thenRun(() -> {
                     context.counters().increment(Counters.Count.PASSES);
                     context.counters().add(Counters.Count.PASSES_COPIED, output.hasCopied() ? 1 : 0);
                 });
+    }
+
+    private CompletableFuture<Void> submit(LogRecord.Merged record, ShardLog.Pace pace) {
+        CompletableFuture<Void> logged = context.log().commit(record, pace);
+        submitted.complete(null);
+        return logged;
     }
 
     /** Tells what the pass took to any checkpoint that waits for it. Of a pass that was under way, that counts only the rest. */

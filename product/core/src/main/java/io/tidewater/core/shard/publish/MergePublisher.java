@@ -2,7 +2,6 @@ package io.tidewater.core.shard.publish;
 
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.shard.context.ShardContext;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -232,13 +232,24 @@ public final class MergePublisher {
     }
 
     /**
-     * Commits a merge once its files are {@code stored} (rule R8). If a version is due and the table is not busy, its
-     * metadata goes up beside those files, and both records share a log object. The merge never depends on the version.
+     * Has {@code log} commit a merge once it is {@code ready}, which is no sooner than its files are stored (rule R8). If a version is due
+     * and the table is not busy, its metadata goes up beside those files, and both records share a log object. The merge never depends
+     * on the version.
+     *
+     * @param made ends with that merge, after any that will be logged before it
      */
     public CompletableFuture<Void> commitMerge(
-            Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
+            Tablet tablet,
+            List<Merge> made,
+            CompletableFuture<Void> ready,
+            Function<ShardLog.Pace, CompletableFuture<Void>> log,
+            Due due) {
         var merges = new ArrayList<>(tablet.generations().merges());
-        merges.add(record.merge().restore());
+        for (Merge merge : made) {
+            if (merge.to() > tablet.generations().mergedThrough()) {
+                merges.add(merge);
+            }
+        }
         if (!tablet.isHome()
                 || isBusy(tablet)
                 || awaitsMoreThan(tablet, merges)
@@ -247,7 +258,7 @@ public final class MergePublisher {
             if (offersOverlap(tablet) && demands.needsMerge(tablet)) {
                 foretell(tablet, merges);
             }
-            return stored.thenCompose(_ -> context.log().commit(record, paceOf(tablet)));
+            return ready.thenCompose(_ -> log.apply(paceOf(tablet)));
         }
         return turns.inTurn(
                 tablet,
@@ -256,11 +267,10 @@ public final class MergePublisher {
                                 tablet.definition(),
                                 uploadId -> versions.store(tablet, appending(merges, due), uploadId)
                                         .handle((version, _) -> Optional.ofNullable(version))
-                                        .thenCombine(stored, (version, _) -> version)
+                                        .thenCombine(ready, (version, _) -> version)
                                         .thenCompose(version -> {
-                                            CompletableFuture<Void> merged =
-                                                    context.log().commit(record, paceOf(tablet));
-                                            return version.map(ready -> versions.swap(tablet, ready, merges))
+                                            CompletableFuture<Void> merged = log.apply(paceOf(tablet));
+                                            return version.map(stored -> versions.swap(tablet, stored, merges))
                                                     .orElseGet(Futures::done)
                                                     .exceptionally(_ -> null)
                                                     .thenCompose(_ -> merged);
