@@ -11,6 +11,8 @@ import java.security.Signature;
 import java.security.SignatureException;
 import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PSSParameterSpec;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLEngine;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class RsaSigner implements OpenSslPrivateKeyMethod {
     private final Provider provider;
     private final PrivateKey key;
+
+    /** Each thread's signatures by their schemes. Setting one up takes a tenth as long as using it. */
+    private final ThreadLocal<Map<Integer, Signature>> idle = ThreadLocal.withInitial(HashMap::new);
 
     private RsaSigner(Provider provider, PrivateKey key) throws GeneralSecurityException {
         this.provider = provider;
@@ -52,14 +57,22 @@ final class RsaSigner implements OpenSslPrivateKeyMethod {
     }
 
     private byte[] sign(int scheme, byte[] input) throws GeneralSecurityException {
+        Signature used = idle.get().remove(scheme);
+        Signature signature = used != null ? used : newSignature(scheme);
+        signature.update(input);
+        byte[] signed = signature.sign();
+        idle.get().put(scheme, signature);
+        return signed;
+    }
+
+    private Signature newSignature(int scheme) throws GeneralSecurityException {
         int bits = digestBits(scheme);
         String digest = "SHA-" + bits;
         var signature = Signature.getInstance("RSASSA-PSS", provider);
         signature.setParameter(new PSSParameterSpec(
                 digest, "MGF1", new MGF1ParameterSpec(digest), bits / Byte.SIZE, PSSParameterSpec.TRAILER_FIELD_BC));
         signature.initSign(key);
-        signature.update(input);
-        return signature.sign();
+        return signature;
     }
 
     @Override
