@@ -141,6 +141,11 @@ public final class IcebergLake implements Lake {
         recent = new RecentFiles(maxBytes);
     }
 
+    /** Has the new versions in its cache compressed by this executor, and not by the commits that make them. */
+    public void compressVersionsOn(Executor later) {
+        versions.compressOn(later);
+    }
+
     /** Sets aside now the memory that a burst's files will need. */
     public void prepareForBursts() {
         recent.pages().fill();

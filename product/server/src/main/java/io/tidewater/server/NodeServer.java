@@ -231,6 +231,7 @@ public final class NodeServer implements AutoCloseable {
                 settings.get(Options.METADATA_MEMORY),
                 settings.get(Options.HISTORY));
         lake.holdRecentFiles(settings.get(Options.METADATA_MEMORY));
+        lake.compressVersionsOn(threads.afterBurst());
         var env = new Environment(
                         threads.loop(),
                         threads.background(),

@@ -24,8 +24,7 @@ sealed interface PackedVersion {
 
     static PackedVersion of(Contents contents) {
         var plain = new Plain(contents);
-        int bytes = plain.heapBytes();
-        return bytes < LEAST_BYTES || bytes > MOST_BYTES ? plain : new Compressed(contents);
+        return plain.isWorthCompressing() ? new Compressed(contents) : plain;
     }
 
     int heapBytes();
@@ -34,7 +33,25 @@ sealed interface PackedVersion {
 
     byte[] json();
 
+    /** A version that will be compressed in a moment. It counts as about what it will take then. */
+    record Fresh(Contents contents) implements PackedVersion {
+        @Override
+        public int heapBytes() {
+            return LEAST_BYTES / 2;
+        }
+
+        @Override
+        public byte[] json() {
+            return contents.json();
+        }
+    }
+
     record Plain(Contents contents) implements PackedVersion {
+        boolean isWorthCompressing() {
+            int bytes = heapBytes();
+            return bytes >= LEAST_BYTES && bytes <= MOST_BYTES;
+        }
+
         @Override
         public int heapBytes() {
             int bytes = 400 + contents.json().length;

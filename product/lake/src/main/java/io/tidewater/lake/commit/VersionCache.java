@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -32,10 +33,15 @@ public final class VersionCache {
      */
     private static final Duration KEEP_BRIEFLY = Duration.ofMinutes(1);
 
+    /** The new versions that wait to be compressed may take this fraction of the cache's size, beside it. */
+    private static final int FRESH_IN_CACHE = 8;
+
     private final LakeStore store;
     private final Executor executor;
     private final Cache<String, PackedVersion> cache;
     private final Map<String, CompletableFuture<Contents>> loading = new ConcurrentHashMap<>();
+    private final AtomicLong roomForFresh;
+    private volatile Executor compressing = Runnable::run;
 
     /** The metadata stays as bytes: parsed, it takes several times the heap, and the catalog wants the bytes. */
     public record Contents(String metadataKey, byte[] json, List<Manifest> manifests, List<Manifest> deletes) {
@@ -61,12 +67,18 @@ public final class VersionCache {
     public VersionCache(LakeStore store, Executor executor, long maxBytes) {
         this.store = store;
         this.executor = executor;
+        this.roomForFresh = new AtomicLong(maxBytes / FRESH_IN_CACHE);
         this.cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(maxBytes)
                 .weigher((String _, PackedVersion version) -> version.heapBytes())
-                .expireAfter(Expiry.writing((String _, PackedVersion _) -> KEEP))
+                .expireAfter(Expiry.creating((String _, PackedVersion _) -> KEEP))
                 .build();
+    }
+
+    /** New versions stay as they are until {@code later} runs their tasks. So a burst neither compresses them nor unpacks them for its readers. */
+    public void compressOn(Executor later) {
+        compressing = later;
     }
 
     /** The same as {@link #fetch}, but a version that is here is unpacked on the executor, where {@code use} runs too. */
@@ -124,7 +136,20 @@ public final class VersionCache {
     }
 
     void add(Contents contents) {
-        cache.put(contents.metadataKey(), PackedVersion.of(contents));
+        String key = contents.metadataKey();
+        var plain = new PackedVersion.Plain(contents);
+        int bytes = plain.heapBytes();
+        if (!plain.isWorthCompressing() || roomForFresh.get() < bytes) {
+            cache.put(key, PackedVersion.of(contents));
+            return;
+        }
+        roomForFresh.addAndGet(-bytes);
+        var fresh = new PackedVersion.Fresh(contents);
+        cache.put(key, fresh);
+        compressing.execute(() -> {
+            cache.asMap().replace(key, fresh, PackedVersion.of(contents));
+            roomForFresh.addAndGet(bytes);
+        });
     }
 
     void keepBriefly(String metadataKey) {

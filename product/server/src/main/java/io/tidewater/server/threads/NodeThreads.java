@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -24,6 +25,8 @@ public final class NodeThreads implements AutoCloseable {
 
     /** A busy node then builds about ten versions in a row, while their data files are on their way to the store. */
     private static final Duration BETWEEN_COMMITS = Duration.ofMillis(12);
+
+    private static final Duration BURST = Duration.ofSeconds(4);
 
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
@@ -63,6 +66,11 @@ public final class NodeThreads implements AutoCloseable {
     /** Encodes snapshots, and writes other nodes' packs to the cache. */
     public Executor chores() {
         return chores;
+    }
+
+    /** Runs each task as a chore, once a burst that is under way now will have ended. */
+    public Executor afterBurst() {
+        return CompletableFuture.delayedExecutor(BURST.toMillis(), TimeUnit.MILLISECONDS, chores);
     }
 
     /** Builds Iceberg metadata. */
