@@ -17,12 +17,14 @@ import org.apache.parquet.format.SchemaElement;
 /** Some columns of one row group as a Parquet file of their own: their pages as they are, behind a new footer. */
 public final class Excerpt {
     private final long rows;
+    private final int storedColumns;
     private final List<SchemaElement> elements = new ArrayList<>();
     private final List<ColumnMetaData> chunks = new ArrayList<>();
 
     /** Of the top-level columns with these ids, in a file whose schema is {@code all}. */
     Excerpt(List<SchemaElement> all, RowGroup group, Set<Integer> ids) {
         rows = group.num_rows;
+        storedColumns = group.columns.size();
         elements.add(new SchemaElement("table").setNum_children(ids.size()));
         int leaf = 0;
         int leftInColumn = 0;
@@ -48,6 +50,11 @@ public final class Excerpt {
     /** Whether the file has none of the wanted columns. */
     public boolean isEmpty() {
         return chunks.isEmpty();
+    }
+
+    /** Whether it leaves out none of its row group's columns. */
+    public boolean hasEveryColumn() {
+        return chunks.size() == storedColumns;
     }
 
     /** Where its pages lie in the stored file, in order. Ranges that are up to {@code gap} bytes apart are joined. */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ScanStream {
+    /** The size of the frame that {@link Writer#finish} writes. */
+    public static final int END_BYTES = 1 + Integer.BYTES + Long.BYTES;
+
     public static final String CONTENT_TYPE = "application/vnd.tidewater.scan";
 
     /** The response header that holds the token with which another node carries a scan on. */

@@ -53,11 +53,16 @@ final class Excerpts {
                 || (form == Handover.Form.RANGES && file.isAtHand() && excerpt.pageBytes() <= OpenFile.CHEAP_BYTES);
     }
 
-    /** Copying begins only when the result is taken. */
+    /** Copying begins only when the result is taken. A small file that is wanted whole is its own excerpt. */
     static CompletableFuture<Supplier<Piece.Content>> fetch(
             Excerpt excerpt, RowGroupReader group, OpenFile file, Handover.Form form) {
         String location = file.file().location();
         if (isCopied(excerpt, file, form)) {
+            if (file.isWhole()
+                    && excerpt.hasEveryColumn()
+                    && group.rowCount() == file.file().recordCount()) {
+                return Futures.completed(() -> new Piece.Copied(file.tail()));
+            }
             return file.fetch(group, excerpt.ranges(0))
                     .thenApply(stored -> () -> new Piece.Copied(excerpt.toFile(stored)));
         }

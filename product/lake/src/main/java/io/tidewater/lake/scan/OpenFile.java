@@ -141,7 +141,7 @@ public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) 
         return isWhole() || store.holds(key);
     }
 
-    private boolean isWhole() {
+    boolean isWhole() {
         return tail.length == size();
     }
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -50,6 +51,9 @@ public final class TableScan {
 
     /** As fetched, as a file, and in the response. */
     private static final int COPIES_OF_AN_EXCERPT = 3;
+
+    /** A manifest or a footer of this size takes well under a millisecond. */
+    private static final int QUICKLY_PARSED_BYTES = 16 << 10;
 
     private final LakeStore store;
     private final Executor decoding;
@@ -275,14 +279,19 @@ public final class TableScan {
         }
 
         private CompletableFuture<Iterator<Placed<DataFile>>> fetchFiles(Placed<Manifest> manifest) {
-            return own.fetch(store.keyOf(manifest.part.path()))
-                    .thenApplyAsync(
-                            bytes -> wantedFiles(
-                                    filter == null
-                                            ? Manifests.parseLocations(manifest.part, bytes)
-                                            : Manifests.parse(manifest.part, bytes, specs),
-                                    manifest.start),
-                            decoding);
+            CompletableFuture<byte[]> fetched = own.fetch(store.keyOf(manifest.part.path()));
+            return fetched.thenApplyAsync(
+                    bytes -> wantedFiles(
+                            filter == null
+                                    ? Manifests.parseLocations(manifest.part, bytes)
+                                    : Manifests.parse(manifest.part, bytes, specs),
+                            manifest.start),
+                    parserOf(fetched, manifest.part.length() <= QUICKLY_PARSED_BYTES));
+        }
+
+        /** What is small and at hand takes the scan's own thread less time to parse than another would take to wake. */
+        private Executor parserOf(CompletableFuture<?> fetched, boolean isSmall) {
+            return isSmall && fetched.isDone() ? Runnable::run : decoding;
         }
 
         private Iterator<Placed<DataFile>> wantedFiles(Entries files, long start) {
@@ -291,10 +300,12 @@ public final class TableScan {
 
         private CompletableFuture<Supplier<Iterator<Placed<Group>>>> open(Placed<DataFile> file) {
             count(file.part.fileSizeInBytes());
-            return OpenFile.open(own, file.part)
-                    .thenComposeAsync(
-                            open -> shownIn(open).thenApply(shown -> prepare(open, file.start, shown.orElse(null))),
-                            decoding);
+            CompletableFuture<OpenFile> opened = OpenFile.open(own, file.part);
+            boolean isSmall =
+                    opened.state() == Future.State.SUCCESS && opened.resultNow().footerLength() <= QUICKLY_PARSED_BYTES;
+            return opened.thenComposeAsync(
+                    open -> shownIn(open).thenApply(shown -> prepare(open, file.start, shown.orElse(null))),
+                    parserOf(opened, isSmall));
         }
 
         /** A long footer is left for the scan's own thread, which may wait for memory and for the store. */

@@ -1,14 +1,12 @@
 package io.tidewater.server.files;
 
+import io.tidewater.api.wire.ScanStream;
 import io.tidewater.lake.scan.Handover;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
 /** Holds a scan's response for one reply, and fails with {@link Handover.TooLarge} if it outgrows that. */
 public final class ReplyBuffer extends ByteArrayOutputStream {
-    /** Most responses are one file and a short last frame, which must not make the buffer double. */
-    private static final int SPARE_BYTES = 256;
-
     private final int mostBytes;
 
     public ReplyBuffer(int mostBytes) {
@@ -21,8 +19,14 @@ public final class ReplyBuffer extends ByteArrayOutputStream {
             throw new Handover.TooLarge();
         }
         if (length > buf.length - count) {
-            buf = Arrays.copyOf(buf, Math.max(2 * buf.length, count + length + SPARE_BYTES));
+            // Most responses are one file and the last frame. They then fill the array, and need no further copy.
+            buf = Arrays.copyOf(buf, Math.max(2 * buf.length, count + length + ScanStream.END_BYTES));
         }
         super.write(bytes, offset, length);
+    }
+
+    /** The response. Nothing may be written afterwards. */
+    public synchronized byte[] finish() {
+        return count == buf.length ? buf : toByteArray();
     }
 }

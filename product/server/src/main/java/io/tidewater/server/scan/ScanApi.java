@@ -91,7 +91,7 @@ public final class ScanApi {
                 scan.connect(frames, new Handover(Form.COPIES, Call.ScanTable.MOST_STORED_BYTES), null);
                 scan.writeResumably();
                 frames.stream().finish();
-                return new Reply.Scanned(sources.table().id(), Locator.tokenOf(sources), out.toByteArray());
+                return new Reply.Scanned(sources.table().id(), Locator.tokenOf(sources), out.finish());
             } catch (Handover.TooLarge _) {
                 return Reply.Scanned.tooLarge();
             } catch (TidewaterException e) {

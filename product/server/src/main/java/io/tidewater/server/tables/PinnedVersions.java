@@ -69,7 +69,16 @@ public final class PinnedVersions {
 
     /** What a scan needs of a metadata file. Its schemas are skipped, since parsed they would be most of it. */
     @JsonIgnoreProperties(ignoreUnknown = true)
-    record Head(String tableUuid, int currentSchemaId, Map<String, String> properties, List<Snapshot> snapshots) {}
+    record Head(String tableUuid, int currentSchemaId, Map<String, String> properties, List<Snapshot> snapshots) {
+        /** Cutting a file into its parts is several times as quick as parsing it, but makes a copy of it all. */
+        static Head of(String key, byte[] json) {
+            if (json.length > MetadataFiles.SMALL_BYTES) {
+                return Metadata.parse(key, json, Head.class);
+            }
+            Metadata parts = Metadata.parseLazily(key, json);
+            return new Head(parts.tableUuid(), parts.currentSchemaId(), parts.properties(), parts.snapshots());
+        }
+    }
 
     /** By the identity of the file's bytes, which its readers share. */
     private final Cache<byte[], Head> heads =
@@ -112,7 +121,7 @@ public final class PinnedVersions {
                                 : store.find(key)
                                         .thenApply(found ->
                                                 CheckedKeys.verify(key, found.orElseThrow(() -> unknown(table)))))));
-        Head metadata = heads.get(json, _ -> Metadata.parse(key, json, Head.class));
+        Head metadata = heads.get(json, _ -> Head.of(key, json));
         if (!metadata.tableUuid().equals(now.id()) || metadata.currentSchemaId() > now.schemaId()) {
             throw unknown(table);
         }
