@@ -106,6 +106,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A slow node looked like an idle one](decisions/control/shedding.md) Why did a slow node look idle? (superseded)
 - [Thirty nodes, and four that never caught up](decisions/control/slow-links.md) Why did four nodes of thirty never catch up? (superseded in part)
 - [Thirty nodes on separate machines](decisions/control/thirty-nodes.md) What did it do on thirty machines? (superseded)
+- [Thirty nodes, after the cheaper paths](decisions/control/thirty-nodes-after-the-cheaper-paths.md)
 - [Thirty nodes, beside a control](decisions/control/thirty-nodes-beside-a-control.md)
 - [Thirty nodes with default settings](decisions/control/thirty-nodes-by-default.md) Why did thirty nodes with default settings fall behind?
 - [Thirty nodes that keep up, and their tail](decisions/control/thirty-nodes-under-load.md) (of an unreleased commit)
