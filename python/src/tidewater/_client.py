@@ -168,6 +168,14 @@ class Client:
         """Lets writers add the columns that their rows bring, or stops that."""
         return self._run(lambda r: Tables(r).change(table, {"kind": "gain_columns", "on": on}))
 
+    def publish_every_merge(self, table: str, on: bool | None = True) -> Table:
+        """Gives each background merge an Iceberg version, though nobody asks for one. With None, the namespace says."""
+        return self._run(lambda r: Tables(r).change(table, {"kind": "publish_every_merge", "on": on}))
+
+    def publish_every_merge_in(self, namespace: str, on: bool = True) -> Namespace:
+        """The same for those of a namespace's tables that have no such rule of their own."""
+        return self._run(lambda r: Namespaces(r).change(namespace, {"op": "publish_every_merge", "on": on}))
+
     def drop_table(self, table: str) -> None:
         self._run(lambda router: Tables(router).drop(table))
 

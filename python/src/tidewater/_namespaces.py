@@ -25,13 +25,15 @@ class Namespace:
     rows_per_second: int | None
     bytes_per_second: int | None
     default_retention: Retention | None
+    publishes_every_merge: bool = False
 
     @classmethod
     def from_rules(cls, rules: Message) -> Self:
         limit = rules.get("limit") or {}
         usual = rules.get("retention")
         retention = Retention(usual["column"], timedelta(milliseconds=usual["keep_millis"])) if usual else None
-        return cls(rules["namespace"], limit.get("rows_per_second"), limit.get("bytes_per_second"), retention)
+        rates = limit.get("rows_per_second"), limit.get("bytes_per_second")
+        return cls(rules["namespace"], *rates, retention, rules.get("publishes_every_merge", False))
 
 
 @dataclass(frozen=True)

@@ -51,6 +51,7 @@ class Table:
     gains_columns: bool = False
     retention: Retention | None = None
     sort_by: list[str] = field(default_factory=list)
+    publishes_every_merge: bool | None = None
     _gained_doubles: frozenset[tuple[str, ...]] = field(default=frozenset(), repr=False, compare=False)
 
     @classmethod
@@ -68,6 +69,7 @@ class Table:
             gains_columns=rules.get("gains_columns", False),
             retention=Retention.of_table(table),
             sort_by=[_text_of(key, schemas) for key in rules.get("sorting", {}).get("keys", [])],
+            publishes_every_merge=rules.get("publishes_every_merge"),
             _gained_doubles=_schema.added_doubles(schemas) if rules.get("gains_columns") else frozenset(),
         )
 

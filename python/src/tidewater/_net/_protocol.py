@@ -48,6 +48,7 @@ _RESULT_OF = {
     "top": "top",
     "describe_namespace": "namespace",
     "limit_namespace": "namespace",
+    "publish_every_merge": "namespace",
     "set_default_retention": "namespace",
 }
 

@@ -242,6 +242,16 @@ public final class Tidewater implements AutoCloseable {
         return changeTable(table, new DefinitionChange.GainColumns(on));
     }
 
+    /** Whether each background merge gets an Iceberg version, though nobody has asked for one. With null, the namespace says. */
+    public TableDefinition publishEveryMerge(String table, @Nullable Boolean on) {
+        return changeTable(table, new DefinitionChange.PublishEveryMerge(on));
+    }
+
+    /** The same for those of a namespace's tables that have no such rule of their own. */
+    public NamespaceRules publishEveryMergeIn(String namespace, boolean on) {
+        return await(async.namespaces().publishEveryMerge(namespace, on));
+    }
+
     /** Partitions new rows by transforms such as {@code day(at)}, or by none. Older files keep their partitions. */
     public TableDefinition partitionBy(String table, List<String> transforms) {
         return changeTable(table, new DefinitionChange.PartitionBy(transforms));
@@ -414,7 +424,7 @@ public final class Tidewater implements AutoCloseable {
         if (reads.needsReceipt(name, request)) {
             reads.noteScan(
                     request.baseOnly()
-                            ? await(async.tables().describe(name)).receipt()
+                            ? await(async.tables().show(name)).receipt()
                             : await(async.checkpoints().checkpoint(name)),
                     request);
         }

@@ -571,6 +571,28 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/namespaces/{namespace}/publish-every-merge:
+    parameters: [{$ref: '#/components/parameters/namespace'}]
+    put:
+      operationId: publishEveryMerge
+      summary: Gives each merge an Iceberg version, in the tables that have no such rule of their own.
+      parameters: [{$ref: '#/components/parameters/revision'}]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
+    delete:
+      operationId: publishOnDemand
+      summary: Makes those tables' versions on demand again.
+      parameters: [{$ref: '#/components/parameters/revision'}]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/NamespaceRules'}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/namespaces/{namespace}/apply-retention:
     parameters: [{$ref: '#/components/parameters/namespace'}]
     post:
@@ -703,6 +725,7 @@ components:
         - $ref: '#/components/schemas/AdoptWritersCall'
         - $ref: '#/components/schemas/DescribeNamespaceCall'
         - $ref: '#/components/schemas/LimitNamespaceCall'
+        - $ref: '#/components/schemas/PublishEveryMergeCall'
         - $ref: '#/components/schemas/SplitShardCall'
     CreateTableCall:
       type: object
@@ -732,7 +755,7 @@ components:
       properties:
         op: {const: describe_table}
         table: {$ref: '#/components/schemas/TableName'}
-        with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal.}
+        with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal. If false it gives the last version in place of that signal. If absent no version is made.}
         any_files: {type: boolean, description: Keeps with_merges from waiting for files to be written again for stock readers.}
     AlterTableCall:
       type: object
@@ -763,6 +786,7 @@ components:
             - {required: [kind, terms], properties: {kind: {enum: [partition_by, sort_by]}, terms: {type: array, items: {type: string}}}}
             - {required: [kind, 'on'], properties: {kind: {const: gain_columns}, 'on': {type: boolean}}}
             - {required: [kind], properties: {kind: {const: keep_deletes}, keep_millis: {type: integer, format: int64}}}
+            - {required: [kind], properties: {kind: {const: publish_every_merge}, 'on': {type: boolean}}}
             - {required: [kind], properties: {kind: {const: finish_restore}}}
         dry_run: {type: boolean, description: Only gives the table as it would be.}
     BringColumnsCall:
@@ -810,6 +834,14 @@ components:
         namespace: {type: string}
         from_revision: {type: integer, format: int32}
         limit: {$ref: '#/components/schemas/RateLimit'}
+    PublishEveryMergeCall:
+      type: object
+      required: [op, namespace, from_revision, 'on']
+      properties:
+        op: {const: publish_every_merge}
+        namespace: {type: string}
+        from_revision: {type: integer, format: int32}
+        'on': {type: boolean}
     AdoptWritersCall:
       type: object
       required: [op, table, table_id, tablet, streams, transactions, stopped_transactions]
@@ -1223,6 +1255,7 @@ components:
         revision: {type: integer, format: int32}
         limit: {$ref: '#/components/schemas/RateLimit'}
         retention: {$ref: '#/components/schemas/Retention'}
+        publishes_every_merge: {type: boolean, description: Whether merges get a version unasked in the tables that have no such rule of their own.}
         mixed_case: {type: boolean, description: Set by the cluster once a name in this namespace has had a capital letter.}
     Retention:
       type: object
@@ -1465,6 +1498,7 @@ components:
             sorting: {type: object, description: 'Its keys are the sort order, each with a field_id and descending.'}
             gains_columns: {type: boolean, description: Whether it gains the columns that writers bring.}
             keep_deletes_millis: {type: integer, format: int64, description: How long it remembers that a key was deleted. Absent for seven days.}
+            publishes_every_merge: {type: boolean, description: Whether merges get a version unasked. If absent the namespace says.}
             restoring: {type: string, description: The source of a restore that has not finished. The table takes no writes until then.}
             retention: {type: object, required: [field_id, keep_millis], properties: {field_id: {type: integer}, keep_millis: {type: integer, format: int64}}}
     BaseTable:
@@ -1769,6 +1803,8 @@ components:
         allow_replace: {type: boolean}
         gain_columns: {type: boolean}
         keep_deletes_millis: {type: integer, format: int64, description: How long a table with a key remembers that a key was deleted.}
+        publish_every_merge: {type: boolean}
+        publish_like_namespace: {type: boolean, description: Takes the rule publish_every_merge away.}
         sort_by: {type: array, items: {type: string}}
         partition_by: {type: array, items: {type: string}}
         type: {type: string}

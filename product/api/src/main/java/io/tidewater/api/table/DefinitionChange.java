@@ -128,6 +128,20 @@ public sealed interface DefinitionChange {
         }
     }
 
+    /** Sets {@link TableRules#publishesEveryMerge}, or without a value leaves that to the namespace. */
+    @JsonTypeName("publish_every_merge")
+    record PublishEveryMerge(@Nullable Boolean on) implements DefinitionChange {
+        @Override
+        public Optional<TableRules.Rule> rule() {
+            return Optional.of(TableRules.Rule.PUBLISHING);
+        }
+
+        @Override
+        public TableDefinition applyTo(TableDefinition table, int readSchemaId) {
+            return table.revised(table.rules().withPublishesEveryMerge(on));
+        }
+    }
+
     /** Opens a restored table to writers. Its other tablets hear of that with a copy of the schema. */
     @JsonTypeName("finish_restore")
     record FinishRestore() implements DefinitionChange {

@@ -12,20 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param retention only a default: a new table that has that column is given it, and no other table is affected
  * @param mixedCase set by the cluster, for good, once any table's full name has had a capital letter in some spelling of this
  *     namespace. Only the spelling in lower case has the mark. Absent otherwise
+ * @param publishesEveryMerge true or absent. It holds for each table that has no such {@linkplain TableRules rule} of its own
  */
 public record NamespaceRules(
         String namespace,
         int revision,
         @Nullable RateLimit limit,
         @Nullable ByName retention,
-        @Nullable Boolean mixedCase)
+        @Nullable Boolean mixedCase,
+        @Nullable Boolean publishesEveryMerge)
         implements Rules {
 
     /** In the order of {@link #each}. */
     public enum Rule {
         LIMIT,
         RETENTION,
-        MIXED_CASE
+        MIXED_CASE,
+        PUBLISHING
     }
 
     public NamespaceRules {
@@ -33,28 +36,32 @@ public record NamespaceRules(
     }
 
     public static NamespaceRules none(String namespace) {
-        return new NamespaceRules(namespace, 0, null, null, null);
+        return new NamespaceRules(namespace, 0, null, null, null, null);
     }
 
     @Override
     public List<?> each() {
-        return Arrays.asList(limit, retention, mixedCase);
+        return Arrays.asList(limit, retention, mixedCase, publishesEveryMerge);
     }
 
     @Override
     public NamespaceRules withRevision(int other) {
-        return new NamespaceRules(namespace, other, limit, retention, mixedCase);
+        return new NamespaceRules(namespace, other, limit, retention, mixedCase, publishesEveryMerge);
     }
 
     public NamespaceRules withRetention(@Nullable ByName other) {
-        return new NamespaceRules(namespace, revision, limit, other, mixedCase);
+        return new NamespaceRules(namespace, revision, limit, other, mixedCase, publishesEveryMerge);
     }
 
     public NamespaceRules withLimit(@Nullable RateLimit other) {
-        return new NamespaceRules(namespace, revision, other, retention, mixedCase);
+        return new NamespaceRules(namespace, revision, other, retention, mixedCase, publishesEveryMerge);
     }
 
     public NamespaceRules withMixedCase() {
-        return new NamespaceRules(namespace, revision, limit, retention, true);
+        return new NamespaceRules(namespace, revision, limit, retention, true, publishesEveryMerge);
+    }
+
+    public NamespaceRules withPublishesEveryMerge(boolean on) {
+        return new NamespaceRules(namespace, revision, limit, retention, mixedCase, on ? Boolean.TRUE : null);
     }
 }

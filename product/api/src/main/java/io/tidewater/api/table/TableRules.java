@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param gainsColumns whether the table gains the columns that writers bring
  * @param restoring names the source of a table whose restore has not finished. It takes no other writer, and may be dropped unasked
  * @param keepDeletesMillis absent if {@link #keepDeletes} is the usual
+ * @param publishesEveryMerge whether background merges get a version although nobody has asked for one. If absent, the namespace says
  */
 public record TableRules(
         int revision,
@@ -26,9 +27,11 @@ public record TableRules(
         @Nullable Retention retention,
         Sorting sorting,
         @Nullable String restoring,
-        @Nullable Long keepDeletesMillis)
+        @Nullable Long keepDeletesMillis,
+        @Nullable Boolean publishesEveryMerge)
         implements Rules {
-    public static final TableRules NONE = new TableRules(0, List.of(), false, false, null, Sorting.NONE, null, null);
+    public static final TableRules NONE =
+            new TableRules(0, List.of(), false, false, null, Sorting.NONE, null, null, null);
 
     private static final Duration USUAL_KEEP_DELETES = Duration.ofDays(7);
 
@@ -39,7 +42,8 @@ public record TableRules(
         GAIN_COLUMNS,
         RETENTION,
         SORTING,
-        KEEP_DELETES
+        KEEP_DELETES,
+        PUBLISHING
     }
 
     public TableRules {
@@ -55,7 +59,8 @@ public record TableRules(
                 gainsColumns,
                 retention,
                 sorting,
-                keepDeletesMillis);
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     /**
@@ -64,7 +69,15 @@ public record TableRules(
      */
     public TableRules forNewTable(Schema schema) {
         return new TableRules(
-                0, List.of(), writersMayReplace, gainsColumns, null, sorting.forNewTable(schema), null, null);
+                0,
+                List.of(),
+                writersMayReplace,
+                gainsColumns,
+                null,
+                sorting.forNewTable(schema),
+                null,
+                null,
+                publishesEveryMerge);
     }
 
     /** Why the field with this id cannot be dropped, if a rule goes by it. */
@@ -80,7 +93,15 @@ public record TableRules(
 
     public TableRules withRetention(@Nullable Retention other) {
         return new TableRules(
-                revision, partitionings, writersMayReplace, gainsColumns, other, sorting, restoring, keepDeletesMillis);
+                revision,
+                partitionings,
+                writersMayReplace,
+                gainsColumns,
+                other,
+                sorting,
+                restoring,
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     public TableRules withRestoring(@Nullable String source) {
@@ -92,7 +113,8 @@ public record TableRules(
                 retention,
                 sorting,
                 source,
-                keepDeletesMillis);
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     @Override
@@ -105,22 +127,47 @@ public record TableRules(
                 retention,
                 sorting,
                 restoring,
-                keepDeletesMillis);
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     public TableRules withPartitionings(List<Partitioning> others) {
         return new TableRules(
-                revision, others, writersMayReplace, gainsColumns, retention, sorting, restoring, keepDeletesMillis);
+                revision,
+                others,
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                sorting,
+                restoring,
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     TableRules withWritersMayReplace(boolean allowed) {
         return new TableRules(
-                revision, partitionings, allowed, gainsColumns, retention, sorting, restoring, keepDeletesMillis);
+                revision,
+                partitionings,
+                allowed,
+                gainsColumns,
+                retention,
+                sorting,
+                restoring,
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     public TableRules withGainsColumns(boolean other) {
         return new TableRules(
-                revision, partitionings, writersMayReplace, other, retention, sorting, restoring, keepDeletesMillis);
+                revision,
+                partitionings,
+                writersMayReplace,
+                other,
+                retention,
+                sorting,
+                restoring,
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 
     /** How long a table with a key remembers that a key was deleted, so that followers hear of it and older versions stay out. */
@@ -130,7 +177,28 @@ public record TableRules(
 
     TableRules withKeepDeletes(@Nullable Long millis) {
         return new TableRules(
-                revision, partitionings, writersMayReplace, gainsColumns, retention, sorting, restoring, millis);
+                revision,
+                partitionings,
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                sorting,
+                restoring,
+                millis,
+                publishesEveryMerge);
+    }
+
+    TableRules withPublishesEveryMerge(@Nullable Boolean other) {
+        return new TableRules(
+                revision,
+                partitionings,
+                writersMayReplace,
+                gainsColumns,
+                retention,
+                sorting,
+                restoring,
+                keepDeletesMillis,
+                other);
     }
 
     TableRules withSorting(Sorting other) {
@@ -142,6 +210,7 @@ public record TableRules(
                 retention,
                 other,
                 restoring,
-                keepDeletesMillis);
+                keepDeletesMillis,
+                publishesEveryMerge);
     }
 }

@@ -107,7 +107,8 @@ public sealed interface Call<R extends Reply> {
     }
 
     /**
-     * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal.
+     * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal. If that is false, it gives the
+     * last version in place of that signal. If it is absent, as for a writer, no version is made.
      *
      * @param anyFiles whether that reader need not wait for files to be written again for stock readers
      */
@@ -192,6 +193,10 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("set_default_retention")
     record SetDefaultRetention(String namespace, int fromRevision, Retention.@Nullable ByName retention)
             implements ToNamespace<Reply.Namespace> {}
+
+    /** Sets {@link NamespaceRules#publishesEveryMerge}, in the way of {@link LimitNamespace}. */
+    @JsonTypeName("publish_every_merge")
+    record PublishEveryMerge(String namespace, int fromRevision, Boolean on) implements ToNamespace<Reply.Namespace> {}
 
     /** Sets or lifts the limit, unless the rules have changed since that revision. It is answered once every shard has it. */
     @JsonTypeName("limit_namespace")

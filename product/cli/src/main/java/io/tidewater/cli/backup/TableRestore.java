@@ -186,6 +186,7 @@ final class TableRestore {
         table = setRule(table, new DefinitionChange.SortBy(rules.sorting().textIn(model.schema())));
         table = setRule(table, new DefinitionChange.AllowReplace(rules.writersMayReplace()));
         table = setRule(table, new DefinitionChange.GainColumns(rules.gainsColumns()));
+        table = setRule(table, new DefinitionChange.PublishEveryMerge(rules.publishesEveryMerge()));
         table = setRule(table, new DefinitionChange.KeepDeletes(rules.keepDeletesMillis()));
         if (!table.schemas().equals(model.schemas())) {
             throw new TidewaterException(

@@ -25,8 +25,7 @@ final class DescribeCommand extends ClientAction {
 
     @Override
     protected Exit run(Session session, Terminal terminal) {
-        var description =
-                Description.of(session.await(table, session.tables().describe(table)), stats(session, terminal));
+        var description = Description.of(session.await(table, session.tables().show(table)), stats(session, terminal));
         return report(terminal, description, description.toString());
     }
 

@@ -22,6 +22,7 @@ record Description(
         List<String> partitionBy,
         List<String> sortBy,
         boolean gainsColumns,
+        @Nullable Boolean publishesEveryMerge,
         Retention.@Nullable ByName retention,
         @JsonInclude(JsonInclude.Include.NON_NULL) PrimaryKey.@Nullable ByName primaryKey,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long keepDeletesMillis,
@@ -46,6 +47,7 @@ record Description(
                 table.partitionBy(),
                 table.rules().sorting().textIn(table.schema()),
                 table.rules().gainsColumns(),
+                table.rules().publishesEveryMerge(),
                 table.rules().retention() == null
                         ? null
                         : table.rules().retention().namedIn(table.schema()),
@@ -79,6 +81,7 @@ record Description(
                 .row("sorted by", sortBy.isEmpty() ? "-" : String.join(", ", sortBy))
                 .row("gains columns", gainsColumns ? "yes" : "no")
                 .row("retention", RetentionFlags.textOf(retention))
+                .row("versions", PublishEveryMergeCommand.textOf(publishesEveryMerge))
                 .row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
         if (primaryKey != null) {

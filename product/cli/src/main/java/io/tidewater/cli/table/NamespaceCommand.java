@@ -36,7 +36,8 @@ public final class NamespaceCommand implements Group {
 
     @Override
     public List<Class<?>> members() {
-        return List.of(Describe.class, Limit.class, DefaultRetention.class, ApplyRetention.class);
+        return List.of(
+                Describe.class, Limit.class, DefaultRetention.class, ApplyRetention.class, PublishEveryMerge.class);
     }
 
     static String textOf(NamespaceRules rules) {
@@ -44,6 +45,7 @@ public final class NamespaceCommand implements Group {
                 .row("namespace", rules.namespace())
                 .row("limit", rules.limit() == null ? "-" : textOf(rules.limit()))
                 .row("default retention", RetentionFlags.textOf(rules.retention()))
+                .row("versions", PublishEveryMergeCommand.textOf(rules.publishesEveryMerge() != null))
                 .toString();
     }
 
@@ -138,6 +140,27 @@ public final class NamespaceCommand implements Group {
                     terminal,
                     Map.of("tables", changed),
                     "Gave " + Words.counted(changed.size(), "table") + " a retention of " + rule + ".");
+        }
+    }
+
+    @Command(
+            name = "publish-every-merge",
+            header =
+                    "Give each merge of a namespace's tables an Iceberg version, whether or not a reader asks for one.",
+            description = "It holds for every table that has no such rule of its own.",
+            footer = "tidewater namespace publish-every-merge web on")
+    static final class PublishEveryMerge extends ClientAction {
+        @Parameters(index = "0", paramLabel = "NAMESPACE", description = "The namespace.")
+        private String namespace;
+
+        @Parameters(index = "1", paramLabel = "on|off", description = "Off is the default.")
+        private GainColumnsCommand.Switch wanted;
+
+        @Override
+        protected Exit run(Session session, Terminal terminal) {
+            NamespaceRules rules = session.await(
+                    session.namespaces().publishEveryMerge(namespace, wanted == GainColumnsCommand.Switch.ON));
+            return report(terminal, rules, textOf(rules));
         }
     }
 

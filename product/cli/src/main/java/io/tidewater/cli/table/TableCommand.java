@@ -23,6 +23,7 @@ public final class TableCommand implements Group {
                 DropColumnCommand.class,
                 AllowReplaceCommand.class,
                 GainColumnsCommand.class,
+                PublishEveryMergeCommand.class,
                 LayoutCommand.Partition.class,
                 LayoutCommand.Sort.class,
                 RetentionCommand.class,

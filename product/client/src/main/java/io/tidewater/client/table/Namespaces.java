@@ -50,6 +50,14 @@ public final class Namespaces {
                         operation, namespace, read -> new Call.LimitNamespace(namespace, read.revision(), limit)));
     }
 
+    /** Whether each merge gets a version, in the namespace's tables that have no such rule of their own. */
+    public CompletableFuture<NamespaceRules> publishEveryMerge(String namespace, boolean on) {
+        return Operation.run(
+                caller,
+                operation -> change(
+                        operation, namespace, read -> new Call.PublishEveryMerge(namespace, read.revision(), on)));
+    }
+
     /** Sets or removes the retention that new tables are given. It changes no table that exists. */
     public CompletableFuture<NamespaceRules> setDefaultRetention(
             String namespace, Retention.@Nullable ByName retention) {

@@ -185,8 +185,14 @@ public final class Tables {
                         Futures.on(ErrorCode.NO_SUCH_TABLE, () -> Futures.completed(Optional.<T>empty())));
     }
 
+    /** For the table's definition. Its base table may lack merges that nobody has asked for. */
     public CompletableFuture<Reply.Table> describe(TableName table) {
         return caller.call(new Call.DescribeTable(table));
+    }
+
+    /** The same for a person. Those merges are published first, unless that fails or takes long. */
+    public CompletableFuture<Reply.Table> show(TableName table) {
+        return caller.call(new Call.DescribeTable(table, false));
     }
 
     /** The same for a reader of the base table. It waits for a version that holds every row that has been merged. */

@@ -30,6 +30,9 @@ public final class Keys {
     public static final String TRASH = "trash/";
     public static final String DROPPED = "dropped/";
 
+    /** Versions that a command has made from the logs alone. No record names them. */
+    public static final String OFFLINE = "offline/";
+
     /** What a pack's key ends with. */
     public static final String PACK = "rows.pack";
 

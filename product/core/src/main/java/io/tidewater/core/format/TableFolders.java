@@ -77,6 +77,11 @@ public record TableFolders(String stem) {
         return among(count);
     }
 
+    /** What the keys of an {@linkplain Keys#OFFLINE offline} version start with. Its number is for ClickHouse, as above. */
+    public String offlineAt(long millis) {
+        return Keys.OFFLINE + stem.substring(ALL.length(), STEM_LENGTH - 1) + "/" + millis + "/0-";
+    }
+
     /** Every folder that a node may have written to. */
     public List<String> all(Buckets buckets) {
         return IntStream.rangeClosed(buckets.first(), buckets.known())

@@ -138,7 +138,7 @@ public record Settings(
         private Duration gather = Duration.ofMillis(125);
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
-        private int mergesPerVersion = 1;
+        private int mergesPerVersion = 16;
         private Duration rewriteWait = Duration.ofSeconds(5);
         private long mergeBytes = 16L << 20;
         private long passBytes = 256L << 20;

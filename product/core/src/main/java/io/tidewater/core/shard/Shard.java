@@ -144,7 +144,7 @@ public final class Shard {
         merger = new Merger(context, leases.workers(), leases.packs(), demands, publisher.merges());
         var maintainer = new Maintainer(context, leases.workers(), publisher);
         var ownCheckpoints = new OwnCheckpoints(context, demands);
-        new Expirer(context, maintainer, ownCheckpoints).start();
+        new Expirer(context, maintainer, ownCheckpoints, publisher.merges()).start();
         mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher, leases.catchingUp());
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
@@ -327,6 +327,7 @@ public final class Shard {
                         NamespaceRules.Rule.LIMIT,
                         call.fromRevision(),
                         rules -> rules.withLimit(call.limit()));
+            case Call.PublishEveryMerge call -> namespaces.setPublishing(call);
             case Call.MarkMixedCase call -> namespaces.markMixedCase(call);
             case Call.FindSpellings call -> twins.answer(call);
             case Call.InstallNamespace call -> namespaces.install(call);

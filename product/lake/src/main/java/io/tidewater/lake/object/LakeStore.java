@@ -104,6 +104,8 @@ public final class LakeStore {
 
     /** The same for a location in any store. */
     public static String keyIn(String location) {
-        return location.substring(Math.max(0, location.lastIndexOf(Keys.UPLOADS)));
+        int uploads = Math.max(0, location.lastIndexOf(Keys.UPLOADS));
+        return location.substring(
+                location.indexOf(Keys.OFFLINE, uploads) < 0 ? uploads : location.lastIndexOf(Keys.OFFLINE));
     }
 }

@@ -5,6 +5,7 @@ import static io.tidewater.api.time.Futures.await;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ClusterFile;
@@ -57,8 +58,16 @@ public final class StoredCluster {
 
     /** The same, without the tables of damaged shards, each of which is described to {@code faults}. */
     public List<Reply.Table> tables(Consumer<String> faults) {
+        return homes(faults).stream().map(Home::table).toList();
+    }
+
+    /** A table, and the merges at its home that its base table lacks. */
+    public record Home(Reply.Table table, List<Merge> merges) {}
+
+    /** As {@link #tables(Consumer)}. */
+    public List<Home> homes(Consumer<String> faults) {
         HighWaterMarks highWater = LogEvidence.positions(store, roots);
-        var tables = new ArrayList<Reply.Table>();
+        var tables = new ArrayList<Home>();
         for (long position = 0;
                 position < HashSpace.SIZE;
                 position = map.shardAt(position).end()) {
@@ -66,7 +75,9 @@ public final class StoredCluster {
                 ShardState state = wholeManifestAt(position, highWater);
                 state.tablets().stream()
                         .filter(tablet -> tablet.isHome() && !tablet.isDropped())
-                        .map(views(state)::table)
+                        .map(home -> new Home(
+                                views(state).table(home),
+                                List.copyOf(home.generations().merges())))
                         .forEach(tables::add);
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.CORRUPT) {
@@ -75,7 +86,7 @@ public final class StoredCluster {
                 faults.accept(e.getMessage());
             }
         }
-        tables.sort(Comparator.comparing(table -> table.definition().name()));
+        tables.sort(Comparator.comparing(home -> home.table().definition().name()));
         return tables;
     }
 

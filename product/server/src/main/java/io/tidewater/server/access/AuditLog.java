@@ -87,6 +87,7 @@ public final class AuditLog {
             case Call.CommitParts commit -> commit.replace() != null;
             case Call.SetDefaultRetention _,
                     Call.LimitNamespace _,
+                    Call.PublishEveryMerge _,
                     Call.DropTable _,
                     Call.BeginDelete _,
                     Call.DeleteRows _ -> true;

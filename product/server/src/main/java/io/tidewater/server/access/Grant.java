@@ -61,6 +61,7 @@ public record Grant(Map<String, Role> roles, String bearer) {
             }
             case Call.DescribeNamespace describe -> require(Role.READ, describe.namespace());
             case Call.SetDefaultRetention set -> require(Role.ADMIN, set.namespace());
+            case Call.PublishEveryMerge set -> require(Role.ADMIN, set.namespace());
             case Call.ConvertRows convert -> require(Role.WRITE, convert.table().namespace());
             case Call.GetRoutes _, Call.GetStatus _ -> {}
             default -> require(Role.ADMIN, EVERYWHERE);

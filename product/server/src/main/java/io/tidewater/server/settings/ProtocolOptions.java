@@ -57,7 +57,7 @@ final class ProtocolOptions {
                     Kind.COUNT_OR_ZERO,
                     Settings::mergesPerVersion,
                     Settings.Builder::mergesPerVersion,
-                    "How many merges share one Iceberg version, while nobody looks the table up or checkpoints it. A version waits at most this many times merge-age. More than 1 saves up to three PUTs a merge, but if every node is down, readers find older tables."),
+                    "How many merges share one Iceberg version, while nobody looks the table up or checkpoints it. A version waits at most this many times merge-age. With 1, each merge costs three more PUTs, and time travel is as fine as it can be."),
             tunable(
                     "rewrite-wait",
                     Kind.DURATION,

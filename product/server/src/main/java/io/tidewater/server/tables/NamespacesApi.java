@@ -40,6 +40,14 @@ public final class NamespacesApi {
                                 retain(exchange, StrictReader.JSON.read(exchange.takeBody(), Retention.ByName.class)))),
                 Endpoint.of(
                         "DELETE", "/v1/namespaces/{namespace}/retention", waiting(exchange -> retain(exchange, null))),
+                Endpoint.of(
+                        "PUT",
+                        "/v1/namespaces/{namespace}/publish-every-merge",
+                        waiting(exchange -> publish(exchange, true))),
+                Endpoint.of(
+                        "DELETE",
+                        "/v1/namespaces/{namespace}/publish-every-merge",
+                        waiting(exchange -> publish(exchange, false))),
                 Endpoint.of("POST", "/v1/namespaces/{namespace}/apply-retention", waiting(this::applyRetention)),
                 Endpoint.of(
                         "PUT",
@@ -60,6 +68,10 @@ public final class NamespacesApi {
 
     private Answer retain(Exchange exchange, Retention.@Nullable ByName retention) {
         return change(exchange, (namespace, revision) -> new Call.SetDefaultRetention(namespace, revision, retention));
+    }
+
+    private Answer publish(Exchange exchange, boolean everyMerge) {
+        return change(exchange, (namespace, revision) -> new Call.PublishEveryMerge(namespace, revision, everyMerge));
     }
 
     private Answer change(Exchange exchange, BiFunction<String, Integer, Call.Routed<Reply.Namespace>> change) {

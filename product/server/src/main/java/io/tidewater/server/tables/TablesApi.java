@@ -62,6 +62,8 @@ public final class TablesApi {
             @Nullable Boolean allowReplace,
             @Nullable Boolean gainColumns,
             @Nullable Long keepDeletesMillis,
+            @Nullable Boolean publishEveryMerge,
+            boolean publishLikeNamespace,
             @Nullable List<String> sortBy,
             @Nullable List<String> partitionBy,
             @Nullable String type,
@@ -100,6 +102,12 @@ public final class TablesApi {
             }
             if (keepDeletesMillis != null) {
                 changes.add(new DefinitionChange.KeepDeletes(keepDeletesMillis));
+            }
+            if (publishEveryMerge != null) {
+                changes.add(new DefinitionChange.PublishEveryMerge(publishEveryMerge));
+            }
+            if (publishLikeNamespace) {
+                changes.add(new DefinitionChange.PublishEveryMerge(null));
             }
             return changes;
         }
@@ -177,7 +185,7 @@ public final class TablesApi {
 
     private void describe(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
-        exchange.tie(client.tables(exchange).describe(table))
+        exchange.tie(client.tables(exchange).show(table))
                 .thenAccept(reply -> LargeReplies.answerInTurn(
                         exchange,
                         reply,

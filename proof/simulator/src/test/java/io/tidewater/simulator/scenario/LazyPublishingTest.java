@@ -3,18 +3,23 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.table.DefinitionChange;
 import io.tidewater.api.wire.Call;
+import io.tidewater.client.table.Namespaces;
+import io.tidewater.client.table.Tables;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** If a setting lets them, background merges wait for a reader, a checkpoint or their age before they get a version. */
+/** Background merges wait for a reader, a checkpoint or their age before they get a version. */
 class LazyPublishingTest {
     /** Every append is merged at once, and no version falls due by age while a test looks. */
     @AutoClose
@@ -44,19 +49,19 @@ class LazyPublishingTest {
     }
 
     @Test
-    void aNewOwnerPublishesWhatWaitsSinceItsTurnMayHavePassedMeanwhile() {
+    void aNewOwnerLetsMergesWaitWhoseTimeHasNotCome() {
         merge(3);
         story.restartOwner();
         story.pass(20);
 
-        assertThat(story.tablet(0).home().published()).containsExactly(3L);
+        assertThat(story.tablet(0).home().published()).containsExactly(0L);
     }
 
     @Test
     void aLookUpThatMeetsTheEndOfALogIsAnsweredByTheNextOwner() {
         merge(1);
         var version = story.hold(uploading(ToyLake.METADATA_SUFFIX));
-        var described = story.client.router().call(new Call.DescribeTable(ORDERS));
+        var described = story.client.router().call(new Call.DescribeTable(ORDERS, false));
         story.untilHit(version);
         var fence = story.hold(story.logging(LogRecord.Split.class));
         story.newClient().router().call(new Call.SplitShard(0, "000"));
@@ -70,13 +75,62 @@ class LazyPublishingTest {
     }
 
     @Test
-    void byDefaultATableThatNobodyAsksForIsPublishedWithinAMergeAge() {
-        try (var usual = new Story(Story.hasty(), 1)) {
-            usual.write(1);
-            usual.pass(600);
+    void belowLevel5ATableThatNobodyAsksForIsPublishedWithinAMergeAge() {
+        try (var old = Story.atLevel(4, Story.hasty(), 1)) {
+            old.write(1);
+            old.pass(600);
 
-            assertThat(usual.tablet(0).home().published()).containsExactly(1L);
+            assertThat(old.tablet(0).home().published()).containsExactly(1L);
+            var change = new Tables(old.client.router(), old.client.host())
+                    .change(ORDERS, new DefinitionChange.PublishEveryMerge(true));
+            assertThatThrownBy(() -> old.await(change)).hasMessageContaining("level 5");
         }
+    }
+
+    @Test
+    void aNewOwnerPublishesWhatFellDueWhileNoNodeRan() {
+        try (var brisk = new Story(
+                Story.hasty().mergeBytes(1).mergeAge(Duration.ofSeconds(60)).mergesPerVersion(6), 1)) {
+            brisk.write(1);
+            brisk.until(() -> !brisk.tablet(0).generations().merges().isEmpty());
+            brisk.cluster.machines().forEach(Machine::kill);
+            brisk.pass(6 * 60);
+            assertThat(brisk.tablet(0).home().published()).containsExactly(0L);
+
+            brisk.cluster.machines().forEach(Machine::start);
+            brisk.pass(20);
+
+            assertThat(brisk.tablet(0).home().published()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void openingAStreamPublishesNothing() {
+        merge(2);
+        story.write(1);
+        story.pass(5);
+
+        assertThat(story.count(Count.PUBLISHES)).isZero();
+    }
+
+    @Test
+    void aTablesRuleGoesBeforeItsNamespacesAndBothOutliveTheirOwner() {
+        var tables = new Tables(story.client.router(), story.client.host());
+        story.await(new Namespaces(story.client.router(), story.client.host()).publishEveryMerge("shop", true));
+        story.cleanUp();
+        story.restartOwner();
+        merge(1);
+        assertThat(story.tablet(0).generations().merges()).isEmpty();
+
+        story.await(tables.change(ORDERS, new DefinitionChange.PublishEveryMerge(false)));
+        story.restartOwner();
+        merge(2);
+        assertThat(story.tablet(0).generations().merges()).hasSize(2);
+
+        story.await(tables.change(ORDERS, new DefinitionChange.PublishEveryMerge(null)));
+        assertThat(story.tablet(0).generations().merges()).isEmpty();
+        merge(1);
+        assertThat(story.tablet(0).generations().merges()).isEmpty();
     }
 
     @Test
@@ -105,11 +159,11 @@ class LazyPublishingTest {
     }
 
     @Test
-    void aPlainDescribeGetsTheLastVersionIfTheNextCannotBeStored() {
+    void aPersonsDescribeGetsTheLastVersionIfTheNextCannotBeStored() {
         merge(1);
         story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.VANISHES);
 
-        assertThat(story.await(story.client.router().call(new Call.DescribeTable(ORDERS)))
+        assertThat(story.await(story.client.router().call(new Call.DescribeTable(ORDERS, false)))
                         .receipt()
                         .published())
                 .containsExactly(0L);
@@ -142,7 +196,7 @@ class LazyPublishingTest {
             wide.untilHit(versions);
             wide.newClient().checkpoint(ORDERS);
             wide.until(() -> !wide.tablet(0).generations().merges().isEmpty());
-            var described = wide.owner().forwarder().call(new Call.DescribeTable(ORDERS));
+            var described = wide.owner().forwarder().call(new Call.DescribeTable(ORDERS, false));
             wide.pass(1);
 
             // The schema is logged while the look-up waits, and takes a while to reach the other tablet.

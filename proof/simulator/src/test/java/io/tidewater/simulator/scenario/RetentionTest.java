@@ -145,6 +145,21 @@ class RetentionTest {
     }
 
     /** Gives the first row's id. */
+    @Test
+    void rowsExpireFromMergesThatNobodyHasAskedFor() {
+        try (var lazy = new Story(Story.hasty().mergeBytes(1).mergeAge(Duration.ofDays(1000)), 1)) {
+            var itsTables = new Tables(lazy.client.router(), lazy.client.host());
+            lazy.await(itsTables.create(EVENTS, Rows.TIMED_SCHEMA, 1, List.of()));
+            var _ = lazy.cluster.auditors().ledger().removals().ask(EVENTS, _ -> true, null);
+            lazy.await(itsTables.change(EVENTS, new DefinitionChange.SetRetention(new Retention.ByName("at", 20_000))));
+            lazy.pass(5);
+            lazy.await(lazy.await(lazy.client.open(EVENTS, "s")).append(5));
+            lazy.pass(60);
+
+            assertThat(lazy.await(lazy.client.scan(EVENTS, false))).isZero();
+        }
+    }
+
     private long fill() {
         story.await(tables.create(EVENTS, Rows.TIMED_SCHEMA, 2, List.of()));
         var _ = story.cluster.auditors().ledger().removals().ask(EVENTS, id -> secondsAfter(id) >= keepSeconds, null);

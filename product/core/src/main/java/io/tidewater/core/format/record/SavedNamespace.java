@@ -22,7 +22,8 @@ public record SavedNamespace(
         @Nullable Long bytesPerSecond,
         boolean spreading,
         @Nullable DefaultRetention retention,
-        @Since(5) @Nullable Boolean mixedCase) {
+        @Since(5) @Nullable Boolean mixedCase,
+        @Since(5) @Nullable Boolean publishesEveryMerge) {
 
     public record DefaultRetention(String column, long keepMillis) {}
 
@@ -38,7 +39,8 @@ public record SavedNamespace(
                         ? null
                         : new DefaultRetention(
                                 rules.retention().column(), rules.retention().keepMillis()),
-                rules.mixedCase());
+                rules.mixedCase(),
+                rules.publishesEveryMerge());
     }
 
     /** The newest of each namespace, among those of any shards, for a state that every shard starts from. */
@@ -61,7 +63,8 @@ public record SavedNamespace(
                 revision,
                 rowsPerSecond == null && bytesPerSecond == null ? null : new RateLimit(rowsPerSecond, bytesPerSecond),
                 retention == null ? null : new Retention.ByName(retention.column, retention.keepMillis),
-                mixedCase);
+                mixedCase,
+                publishesEveryMerge);
     }
 
     public SavedNamespace withoutRetention() {

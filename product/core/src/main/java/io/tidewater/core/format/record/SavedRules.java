@@ -18,7 +18,8 @@ public record SavedRules(
         @Nullable SavedRetention retention,
         @Nullable SavedSorting sorting,
         @Since(4) @Nullable String restoring,
-        @Since(5) @Nullable Long keepDeletesMillis) {
+        @Since(5) @Nullable Long keepDeletesMillis,
+        @Since(5) @Nullable Boolean publishesEveryMerge) {
     public record SavedSortKey(int fieldId, boolean descending) {}
 
     public record SavedSorting(int id, List<SavedSortKey> keys) {
@@ -82,7 +83,8 @@ public record SavedRules(
                                         rules.retention().keepMillis()),
                         SavedSorting.of(rules.sorting()),
                         rules.restoring(),
-                        rules.keepDeletesMillis());
+                        rules.keepDeletesMillis(),
+                        rules.publishesEveryMerge());
     }
 
     public static TableRules restore(@Nullable SavedRules saved) {
@@ -100,6 +102,7 @@ public record SavedRules(
                                 : new Retention(saved.retention.fieldId, saved.retention.keepMillis),
                         SavedSorting.restore(saved.sorting),
                         saved.restoring,
-                        saved.keepDeletesMillis);
+                        saved.keepDeletesMillis,
+                        saved.publishesEveryMerge);
     }
 }

@@ -48,6 +48,15 @@ public final class NamespaceCalls {
         return context.log().confirm().thenCompose(_ -> logUntilInForce(namespace, rule, fromRevision, change));
     }
 
+    public CompletableFuture<Reply> setPublishing(Call.PublishEveryMerge call) {
+        TableCalls.requireLevel5(context, TableCalls.PUBLISHING_RULE);
+        return change(
+                call.namespace(),
+                NamespaceRules.Rule.PUBLISHING,
+                call.fromRevision(),
+                rules -> rules.withPublishesEveryMerge(call.on()));
+    }
+
     /** The mark is never taken away, so a late copy of this call can undo nothing. */
     public CompletableFuture<Reply> markMixedCase(Call.MarkMixedCase call) {
         NamespaceRules now = state.rulesOf(call.namespace());

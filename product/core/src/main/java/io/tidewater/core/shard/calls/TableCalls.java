@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Creating, describing, altering, dropping and listing tables. */
 public final class TableCalls {
+    static final String PUBLISHING_RULE = "a rule for publishing";
+
     private final ShardContext context;
     private final ShardState state;
     private final Lookup lookup;
@@ -118,12 +120,17 @@ public final class TableCalls {
             if (!home.definition().id().equals(call.tableId())) {
                 throw new TidewaterException(ErrorCode.TABLE_EXISTS, "table \"" + call.table() + "\" already exists");
             }
-            return home.hasIntent() ? describe(home.ref(), false, false) : Futures.completed(views.table(home));
+            return home.hasIntent()
+                    ? lookup.confirmed(home.ref()).thenApply(views::table)
+                    : Futures.completed(views.table(home));
         });
     }
 
     private TableRules rulesFor(Call.CreateTable call, TableDefinition plain) {
         TableRules given = call.rules() == null ? TableRules.NONE : call.rules().forNewTable(call.schema());
+        if (given.publishesEveryMerge() != null) {
+            requireLevel5(context, PUBLISHING_RULE);
+        }
         if (call.rules() != null && !call.rules().partitionings().isEmpty()) {
             // The model's partition fields may have other names than the usual ones, which columns then have.
             given = given.withPartitionings(plain.partitionings());
@@ -181,20 +188,16 @@ public final class TableCalls {
     }
 
     /** A schema may be added during the wait for a version, and must reach every tablet before a writer hears of it. */
-    public CompletableFuture<Reply> describe(TabletRef home, boolean withMerges, boolean anyFiles) {
-        return lookup.confirmed(home)
-                .thenCompose(tablet -> publisher
-                        .readers()
-                        .catchUp(tablet, withMerges, anyFiles)
-                        .thenCompose(_ -> lookup.expected(tablet.ref(), waited -> !waited.hasIntent())))
-                .thenApply(views::table);
-    }
-
     public CompletableFuture<Reply> describe(Call.DescribeTable call) {
-        return describe(
-                new TabletRef(call.table(), null, 0),
-                Boolean.TRUE.equals(call.withMerges()),
-                Boolean.TRUE.equals(call.anyFiles()));
+        Boolean withMerges = call.withMerges();
+        CompletableFuture<Tablet> found = lookup.confirmed(new TabletRef(call.table(), null, 0));
+        return withMerges == null
+                ? found.thenApply(views::table)
+                : found.thenCompose(home -> publisher
+                                .readers()
+                                .catchUp(home, withMerges, Boolean.TRUE.equals(call.anyFiles()))
+                                .thenCompose(_ -> lookup.expected(home.ref(), waited -> !waited.hasIntent())))
+                        .thenApply(views::table);
     }
 
     public CompletableFuture<Reply> alter(Call.AlterTable call) {
@@ -217,11 +220,18 @@ public final class TableCalls {
 
     /** Release 0.4 takes it for granted that a required column stays required, in its scans and its restores. */
     private void requireLevelFor(@Nullable DefinitionChange change) {
-        if (change instanceof DefinitionChange.AllowNull
-                && context.env().level().current() < 5) {
+        if (change instanceof DefinitionChange.AllowNull) {
+            requireLevel5(context, "making a column optional");
+        } else if (change instanceof DefinitionChange.PublishEveryMerge) {
+            requireLevel5(context, PUBLISHING_RULE);
+        }
+    }
+
+    static void requireLevel5(ShardContext context, String feature) {
+        if (context.env().level().current() < 5) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
-                    "making a column optional needs level 5, which the cluster reaches once every node runs release 0.5");
+                    feature + " needs level 5, which the cluster reaches once every node runs release 0.5");
         }
     }
 
@@ -270,8 +280,11 @@ public final class TableCalls {
             if (alter.newSchema() != null) {
                 requireRoom(state, ref.table(), home.definition().schemas());
             }
+            // The waiting merges go first, so that the rewrite or the sorting that a change begins finds their files.
             return publisher
-                    .publish(home, alter, List.of())
+                    .readers()
+                    .catchUp(home, false, false)
+                    .thenCompose(_ -> publisher.publish(home, alter, List.of()))
                     // The parent version may be gone because the table or the shard is, which is no damage.
                     .exceptionallyCompose(failure -> lookup.confirmed(ref).thenCompose(_ -> Futures.failed(failure)))
                     .thenCompose(_ -> propagator.finish(home))

@@ -74,6 +74,15 @@ public final class TrashCollector {
         if (shard.startsItsRoot()) {
             context.chores().repeatInSteps(context.settings().sweepInterval(), this::emptyAllDue);
         }
+        if (shard.start() == 0) {
+            context.chores().repeat(context.settings().retention(), this::fileOffline);
+        }
+    }
+
+    /** Such a version quotes the bounds of rows that may be erased later. Its reader gets as long as a receipt's, counted from now. */
+    private CompletableFuture<Void> fileOffline() {
+        return context.resume(store.list(Keys.OFFLINE))
+                .thenCompose(keys -> fileFor(context.settings().retention(), keys));
     }
 
     private CompletableFuture<Void> file() {
@@ -103,11 +112,15 @@ public final class TrashCollector {
 
     /** Has these packs deleted after the usual wait. The log has let go of them already. */
     CompletableFuture<Void> fileAgain(List<String> packs) {
-        if (packs.isEmpty()) {
+        return fileFor(context.settings().packRetention(), packs);
+    }
+
+    private CompletableFuture<Void> fileFor(Duration wait, List<String> keys) {
+        if (keys.isEmpty()) {
             return Futures.done();
         }
         var listsByKey = new LinkedHashMap<String, List<String>>();
-        add(listsByKey, packs, nowMillis() + context.settings().packRetention().toMillis());
+        add(listsByKey, keys, nowMillis() + wait.toMillis());
         return store(listsByKey, context.state().position()).thenRun(() -> {});
     }
 

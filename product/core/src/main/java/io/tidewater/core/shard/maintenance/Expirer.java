@@ -13,6 +13,7 @@ import io.tidewater.core.port.Removal;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.publish.MergePublisher;
 import io.tidewater.core.shard.publish.OwnCheckpoints;
 import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Tablet;
@@ -48,6 +49,7 @@ public final class Expirer {
     private final ShardContext context;
     private final Maintainer maintainer;
     private final OwnCheckpoints checkpoints;
+    private final MergePublisher publisher;
     private final Agenda agenda;
     private final Map<Tablet, Plan> plans = new HashMap<>();
     private final Set<Tablet> running = new HashSet<>();
@@ -57,7 +59,8 @@ public final class Expirer {
 
     private record Plan(Retention retention, long dueNanos) {}
 
-    public Expirer(ShardContext context, Maintainer maintainer, OwnCheckpoints checkpoints) {
+    public Expirer(ShardContext context, Maintainer maintainer, OwnCheckpoints checkpoints, MergePublisher publisher) {
+        this.publisher = publisher;
         this.context = context;
         this.maintainer = maintainer;
         this.checkpoints = checkpoints;
@@ -114,6 +117,9 @@ public final class Expirer {
             if ((plan == null || !plan.retention.equals(retention))
                     && tablet.definition().rules().revision() > 0) {
                 merging.put(tablet, checkpoints.fromTablet(0, tablet));
+            } else if (merge == null && !tablet.generations().merges().isEmpty()) {
+                // Rows must not outlive their retention because nobody has asked for a version.
+                merging.put(tablet, publisher.publishWaiting(tablet));
             }
             plan = new Plan(retention, loop().nanoTime() + intervalOf(retention).toNanos());
             plans.put(tablet, plan);

@@ -3,6 +3,7 @@ package io.tidewater.core.shard.publish;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Agenda;
+import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,6 +27,8 @@ final class BackgroundPublisher {
     private final MergePublisher publisher;
     private final Queue<Tablet> cold;
     private final Agenda agenda;
+    private final Periods merges;
+    private final Periods versions;
     private long lastRoundMillis;
 
     BackgroundPublisher(ShardContext context, MergePublisher publisher, BooleanSupplier catchingUp) {
@@ -35,9 +38,10 @@ final class BackgroundPublisher {
         // The more often a table has been merged, the sooner its next commit is likely to come.
         this.cold = context.state().tablets().stream()
                 .filter(Tablet::isHome)
-                .sorted(Comparator.comparingLong(
-                        home -> -home.home().published().getFirst()))
+                .sorted(Comparator.comparingLong(home -> -home.generations().mergedThrough()))
                 .collect(Collectors.toCollection(ArrayDeque::new));
+        this.merges = Periods.ofMerges(context.settings());
+        this.versions = Periods.ofVersions(context.settings());
         this.agenda = context.newAgenda();
         this.lastRoundMillis = context.env().loop().wallMillis();
     }
@@ -51,15 +55,17 @@ final class BackgroundPublisher {
 
     private CompletableFuture<Void> round() {
         long now = context.env().loop().wallMillis();
-        var periods = Periods.ofVersions(context.settings());
         agenda.round(now, tablet -> {
             if (!tablet.isHome() || tablet.generations().merges().isEmpty()) {
                 return Agenda.WHEN_CHANGED;
             }
-            if (periods.differ(tablet, lastRoundMillis, now)) {
+            if (isOld(tablet, now)) {
                 publisher.publishAll(tablet);
+            } else {
+                publisher.publishIfDue(tablet);
             }
-            return periods.endOf(tablet, now);
+            // By then its namespace may have asked for every merge.
+            return Math.min(versions.endOf(tablet, now), merges.endOf(tablet, now));
         });
         lastRoundMillis = now;
         if (!catchingUp.getAsBoolean()) {
@@ -68,17 +74,22 @@ final class BackgroundPublisher {
         return Futures.done();
     }
 
-    /** A table's period may have ended while its shard had no owner, so merges that wait do not wait for the next. */
+    /**
+     * A period may have ended while the shard had no owner. The last write shows that for a table at rest, and any other soon has
+     * enough merges. So a new owner publishes no more than the old one would have.
+     */
+    private boolean isOld(Tablet home, long now) {
+        Long lastWrite = home.lastWriteMillis();
+        return versions.differ(home, lastRoundMillis, now)
+                || (lastWrite != null && versions.differ(home, lastWrite, now));
+    }
+
     private void warm() {
         for (int warmed = 0; warmed < WARMED_AT_ONCE && !cold.isEmpty(); ) {
             Tablet tablet = cold.remove();
-            if (tablet.isDropped()) {
-                continue;
-            }
-            if (!tablet.generations().merges().isEmpty()) {
-                publisher.publishAll(tablet);
-                warmed++;
-            } else if (tablet.generations().unmergedBytes() > 0) {
+            Generations rows = tablet.generations();
+            if (!tablet.isDropped()
+                    && (rows.unmergedBytes() > 0 || !rows.merges().isEmpty())) {
                 context.env().lake().prefetch(tablet.home().base());
                 warmed++;
             }

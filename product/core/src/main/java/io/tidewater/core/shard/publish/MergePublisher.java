@@ -1,6 +1,8 @@
 package io.tidewater.core.shard.publish;
 
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.TableChange;
@@ -25,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when committed merges go into a version of their base table. A version costs three times the requests of a merge, so
- * background merges may wait until somebody {@linkplain Demands asks} for them or several have gathered, and the merges of one
+ * background merges wait until somebody {@linkplain Demands asks} for them or several have gathered, and the merges of one
  * checkpoint share a version. Runs on the loop.
  */
 public final class MergePublisher {
     /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
     private static final int MOST_WAITING_FILES = 32;
+
+    /** So many bytes dwarf a version's price too, and should not wait long to be sorted or compressed. */
+    private static final long MOST_WAITING_BYTES = 32 << 20;
 
     /** What a home keeps while it has merges to publish. */
     private static final class Pending {
@@ -170,13 +175,45 @@ public final class MergePublisher {
         }
     }
 
-    /** A look-up at the home cannot know of other tablets' merges, so only a table of one tablet waits. */
     private boolean isDue(Tablet home, List<Merge> merges) {
-        return home.definition().tablets() > 1
-                || home.definition().primaryKey() != null
-                || demands.needsVersion(home)
-                || merges.size() >= context.settings().mergesPerVersion()
-                || merges.stream().mapToInt(merge -> merge.files().size()).sum() > MOST_WAITING_FILES;
+        if (demands.needsVersion(home)
+                || publishesEveryMerge(home.definition())
+                || merges.size() >= context.settings().mergesPerVersion()) {
+            return true;
+        }
+        long files = 0;
+        long bytes = 0;
+        for (Merge merge : merges) {
+            for (DataFile file : merge.files()) {
+                files++;
+                bytes += file.sizeBytes();
+            }
+        }
+        return files > MOST_WAITING_FILES || bytes > MOST_WAITING_BYTES;
+    }
+
+    /**
+     * A look-up at the home cannot know of other tablets' merges, and keys are resolved only by a version. Below level 5, nobody could
+     * set the rule, and {@code table locations} might be of a release that cannot build the missing version.
+     */
+    private boolean publishesEveryMerge(TableDefinition table) {
+        Boolean own = table.rules().publishesEveryMerge();
+        return table.tablets() > 1
+                || table.primaryKey() != null
+                || context.env().level().current() < 5
+                || Boolean.TRUE.equals(
+                        own != null
+                                ? own
+                                : context.state()
+                                        .rulesOf(table.name().namespace())
+                                        .publishesEveryMerge());
+    }
+
+    /** Publishes the home's committed merges, and completes once the base table has them or the table is dropped. */
+    public CompletableFuture<Void> publishWaiting(Tablet home) {
+        long merged = home.generations().mergedThrough();
+        publishAll(home);
+        return demands.until(home, () -> home.generations().retiredThrough() >= merged);
     }
 
     /** Takes another tablet's committed merges, and completes once they are published or the table is dropped. */
