@@ -151,12 +151,12 @@ inline forget() {
     counted = taken;
 #endif
     role = IDLE; segment = 0; at = 0; base = 0; unchecked = 0; records = 0; astray = false;
-    flying = 0; ending = false; asked = false; barrier = 0; owed = 0
+    flying = 0; ending = false; asked = false; barrier = 0; owed = 0; reading = 0; found_free = false; shares = false
 }
 
 inline answer() {
     assert((owed & ~records) == 0);
-    asked = false; barrier = 0; owed = 0
+    asked = false; barrier = 0; owed = 0; shares = false
 }
 
 /* Whether a key of the present segment is in the true history. */
@@ -180,6 +180,8 @@ active [NODES] proctype node() {
     byte taken, counted, flying;      /* of its own records: accepted, settled, and sent to this segment but unsettled */
     byte claims = CLAIMS(_pid), moves = (_pid == 0 -> MOVES : 0);
     bool once = (_pid == 0);          /* its one split, hand-over or request */
+    byte reading;                     /* the key of a read that is to prove ownership, until the owner hears its answer */
+    bool found_free, shares;          /* what that read has met; whether it stands for the request */
     byte barrier, found, i, j;
 
     do
@@ -313,17 +315,33 @@ active [NODES] proctype node() {
 #elif defined(ANSWERS)
     STEP(role == SERVING && once)
         once = false; asked = true; owed = acknowledged;
+#ifdef FLAW_JOIN_A_READ_UNDER_WAY
+        shares = (reading != 0);
+#endif
 #ifdef FLAW_AN_EARLIER_WRITE_PROVES_OWNERSHIP
         barrier = (flying > 0 -> at + 1 : 0)
 #endif
     END
-    /* An idle owner may instead find its next position empty, since a claimant's link would stay there for ever. */
+    /*
+     * An owner with no write in flight may instead find its next position free, since a claimant's link would stay there for ever. One
+     * read stands for all the requests that came before it was sent, and may have been sent for others. Writes and moves go on meanwhile.
+     */
 #ifdef FLAW_ANSWER_BY_READING_BESIDE_WRITES
-    STEP(role == SERVING && asked && (first[KEY(segment, at + 1)] == 0 || IS_TRIMMED(segment, at + 1)))
+    STEP(role == SERVING && _pid == 0 && reading == 0)
 #else
-    STEP(role == SERVING && asked && (first[KEY(segment, at + 1)] == 0 || IS_TRIMMED(segment, at + 1)) && flying == 0)
+    STEP(role == SERVING && _pid == 0 && reading == 0 && flying == 0)
 #endif
-        answer()
+        reading = KEY(segment, at + 1); shares = asked
+    END
+    STEP(reading != 0 && !found_free && (first[reading] == 0 || (reading % POSITIONS <= reach && !KEPT(reading))))
+        found_free = true
+    END
+    STEP(reading != 0)
+        if
+        :: found_free && shares -> answer()
+        :: else
+        fi;
+        reading = 0; found_free = false; shares = false
     END
 #elif defined(PACKS)
     /* Node 0 has stored a pack. Another owner sweeps it if the log does not name it, and a move gives it up if no record is about to. */

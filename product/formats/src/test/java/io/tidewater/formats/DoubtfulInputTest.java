@@ -125,12 +125,8 @@ class DoubtfulInputTest {
         assertThatThrownBy(() -> read(CSV, text, NOTES, PLAIN, Reading.PLAIN))
                 .hasMessageContainingAll("line 2:", "--quoting");
         String asText = read(CSV, text, NOTES, csv(null, Quoting.CSV, null), Reading.PLAIN);
-        for (String proof : List.of(
-                "C:\\Users\\temp",
-                "cannot open E:\\temp\\log.txt",
-                "a\\d",
-                "\"a\\d\"",
-                "\"say \"\"hi\"\"\"")) {
+        for (String proof :
+                List.of("C:\\Users\\temp", "cannot open E:\\temp\\log.txt", "a\\d", "\"a\\d\"", "\"say \"\"hi\"\"\"")) {
             assertThat(read(CSV, text + "3," + proof + "\n", NOTES, PLAIN, Reading.PLAIN))
                     .startsWith(asText);
         }

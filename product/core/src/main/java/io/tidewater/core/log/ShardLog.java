@@ -108,6 +108,8 @@ public final class ShardLog {
     private final Counters counters;
     private final Duration retention;
     private final Supplier<Duration> gather;
+    private final QuietPace quiet;
+    private final Proofs proofs = new Proofs();
     private final Deque<Entry> waiting = new ArrayDeque<>();
 
     /** Sent before those: see {@link #passesRows}. */
@@ -143,7 +145,8 @@ public final class ShardLog {
             LossGuard guard,
             Counters counters,
             Duration retention,
-            Supplier<Duration> gather) {
+            Supplier<Duration> gather,
+            Duration quietGather) {
         this.state = state;
         this.env = env;
         this.guard = guard;
@@ -157,6 +160,7 @@ public final class ShardLog {
         this.promisedUntilMillis = readableUntilMillis;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
+        this.quiet = new QuietPace(quietGather, nextSendNanos);
     }
 
     /**
@@ -187,26 +191,50 @@ public final class ShardLog {
     }
 
     /**
-     * As good as a {@link #barrier}, but an idle log is only read: a successor's link would be at its next position, for ever. No
-     * receipt can rest on it, since it logs no promise.
+     * As good as a {@link #barrier}, and no slower. But unless a write comes first, the log is only read: a successor's link would be at its
+     * next position, for ever. It logs no new promise for receipts.
      */
     public CompletableFuture<Void> confirm() {
-        return confirm(nextUnsent());
+        if (!isOpen()) {
+            return Futures.failed(moved());
+        }
+        CompletableFuture<Void> proven = proofs.await(nextUnsent());
+        readForProofs();
+        return proven;
     }
 
-    private CompletableFuture<Void> confirm(long proof) {
-        if (state.position() >= proof) {
-            return Futures.done();
+    /** The same for a caller that is in no hurry. It costs a busy log no request. */
+    public CompletableFuture<Void> confirmAtLeisure() {
+        return isIdle() ? confirm() : barrier(Pace.GATHER);
+    }
+
+    /** The same for an answer with a receipt. That lasts from the last write, so the log is written to once a tenth of its time has gone. */
+    public CompletableFuture<Void> confirmReceipts() {
+        long now = env.loop().wallMillis();
+        long left = readableUntilMillis - now - lagBehindStore(now);
+        return left >= retention.toMillis() - retention.toMillis() / 10 ? confirm() : barrier(Pace.NOW);
+    }
+
+    /** With a write in flight from before a request, a free position proves nothing: that write may have landed and been trimmed. */
+    private void readForProofs() {
+        if (sending.isEmpty() && urgent == 0 && canMove() && proofs.beginRead()) {
+            CompletableFuture<Boolean> read = segment.endsBefore(state.keyAt(nextUnsent()));
+            Scheduler.Timer patience = env.loop().schedule(LATE, () -> read.complete(false));
+            read.thenAccept(isLast -> {
+                patience.cancel();
+                proofs.endRead(isLast);
+                if (isLast) {
+                    readForProofs();
+                } else if (sending.isEmpty() && !proofs.isEmpty()) {
+                    var _ = barrier(Pace.NOW);
+                }
+            });
         }
-        if (next() != null || !canMove()) {
-            return barrier(Pace.GATHER);
-        }
-        if (!sending.isEmpty()) {
-            return sending.getLast().answered().thenCompose(_ -> confirm(proof));
-        }
-        return segment.endsBefore(state.keyAt(nextUnsent()))
-                .thenCompose(isLast ->
-                        (isLast && isOpen()) || state.position() >= proof ? Futures.done() : barrier(Pace.NOW));
+    }
+
+    /** Whether no record is waiting or on its way, so that a new one would have a write to itself at any pace. */
+    public boolean isIdle() {
+        return next() == null && sending.isEmpty();
     }
 
     /** The first position that has not been sent. Once the state reaches it, it has served as a barrier. */
@@ -283,6 +311,7 @@ public final class ShardLog {
         TidewaterException moved = moved();
         abandoned.forEach(entry -> entry.outcome().fail(moved));
         sending.forEach(batch -> batch.answered().completeExceptionally(moved));
+        proofs.fail(moved);
     }
 
     public String whyClosed() {
@@ -400,7 +429,7 @@ public final class ShardLog {
 
     /**
      * How long until the waiting records should be sent, or nothing if an earlier object must count first. A log writes once
-     * between two beats, so a quiet one writes at once, and all busy ones together. Their threads then wake once for all, and sockets
+     * between two beats, so an idle one writes at once, and all busy ones together. Their threads then wake once for all, and sockets
      * need be read only shortly before (journal/decisions/speed/one-beat.md). A write goes beside another only if it is full or that one is
      * late, which keeps within that rate. A fence never does, so a stored split is no stray.
      */
@@ -448,16 +477,35 @@ public final class ShardLog {
         flushQueued = false;
         cancelWakeUp();
         if (nanosToNextSend().orElse(1) <= 0) {
-            sending.add(takeBatch());
-            send(sending.getLast());
+            if (skipsBeat()) {
+                awaitNextBeat(env.loop().nanoTime());
+            } else {
+                sending.add(takeBatch());
+                quiet.wrote(sending.getLast().records(), env.loop().nanoTime());
+                send(sending.getLast());
+            }
         }
         arrangeFlush();
     }
 
+    private boolean skipsBeat() {
+        return urgent == 0
+                && ahead.isEmpty()
+                && gather.get().isPositive()
+                && QuietPace.isLittle(waiting.size(), waitingBytes)
+                && waiting.stream().allMatch(entry -> entry.record() instanceof LogRecord.Append)
+                && quiet.mayWait(
+                        waiting.stream().map(Entry::record).toList(), env.loop().nanoTime());
+    }
+
+    private void awaitNextBeat(long nowNanos) {
+        nextSendNanos =
+                nowNanos + AppendPacer.nanosToWrite(gather.get(), env.loop().wallMillis());
+    }
+
     private void send(Batch batch) {
         sentNanos = env.loop().nanoTime();
-        nextSendNanos =
-                sentNanos + AppendPacer.nanosToWrite(gather.get(), env.loop().wallMillis());
+        awaitNextBeat(sentNanos);
         List<LogRecord> records = batch.records();
         segment.send(
                 batch.first() instanceof LogRecord.Claim
@@ -526,10 +574,12 @@ public final class ShardLog {
                 entry.outcome().succeed(entry.record() == null ? Outcome.DONE : outcomes.next());
             }
             stored.answered().complete(null);
+            proofs.counted(state.position());
             if (stored.first() instanceof LogRecord.Fence) {
                 close("its log has ended");
             }
             arrangeFlush();
+            readForProofs();
         }
 
         @Override
@@ -544,6 +594,7 @@ public final class ShardLog {
             afterEachObject.forEach(Runnable::run);
             afterEachMove.forEach(Runnable::run);
             arrangeFlush();
+            readForProofs();
         }
 
         @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
  * @param gather the time between a busy shard's log writes, unless a checkpoint or a read is waiting
+ * @param quietGather the longest time between the writes of a shard that gets only a trickle of appends
  * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the standby
  * @param mergeAge the longest that a row waits for a background pass
  * @param mergesPerVersion a base table that nobody asks for is published after this many merges, or merge ages
@@ -36,6 +37,7 @@ public record Settings(
         int shards,
         int shardsPerNode,
         Duration gather,
+        Duration quietGather,
         Duration packInterval,
         Duration mergeAge,
         int mergesPerVersion,
@@ -62,7 +64,7 @@ public record Settings(
         require(shardsPerNode >= 0, "shards per node must not be negative");
         require(mergesPerVersion >= 1 && mergesPerVersion <= 100, "merges per version must be from 1 to 100");
         require(!rewriteWait.isNegative(), "the rewrite wait must not be negative");
-        require(!gather.isNegative(), "the gathering time must not be negative");
+        require(!gather.isNegative() && !quietGather.isNegative(), "the gathering time must not be negative");
         require(mergeBytes <= tabletBacklogBytes, "a tablet's backlog limit must not be below the merge size");
         require(
                 LongStream.of(mergeBytes, passBytes, memoryBytes, backlogBytes).allMatch(size -> size > 0),
@@ -79,9 +81,10 @@ public record Settings(
                                 failureTimeout)
                         .allMatch(time -> time.toMillis() > 0),
                 "intervals must be at least 1 ms");
-        // Other intervals are multiples of these two.
+        // Other intervals are multiples of these.
         require(
-                Stream.of(gather, failureTimeout).allMatch(time -> time.compareTo(Duration.ofDays(30)) <= 0),
+                Stream.of(gather, quietGather, failureTimeout)
+                        .allMatch(time -> time.compareTo(Duration.ofDays(30)) <= 0),
                 "the gathering time and the failure timeout must not be over 30 days");
     }
 
@@ -91,6 +94,7 @@ public record Settings(
                 shards,
                 shardsPerNode,
                 gather,
+                quietGather,
                 packInterval,
                 mergeAge,
                 mergesPerVersion,
@@ -136,6 +140,7 @@ public record Settings(
         private int shards = 12;
         private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(125);
+        private Duration quietGather = Duration.ofMillis(750);
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
         private int mergesPerVersion = 16;
@@ -175,6 +180,11 @@ public record Settings(
 
         public Builder gather(Duration value) {
             gather = value;
+            return this;
+        }
+
+        public Builder quietGather(Duration value) {
+            quietGather = value;
             return this;
         }
 
@@ -274,6 +284,7 @@ public record Settings(
                     shards,
                     shardsPerNode,
                     gather,
+                    quietGather,
                     packInterval,
                     mergeAge,
                     mergesPerVersion,

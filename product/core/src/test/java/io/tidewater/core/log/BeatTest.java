@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,13 @@ class BeatTest {
         var env = new Environment(
                 loop, loop, loop, loop, 1, new RetryingStore(holding(bucket), loop), null, null, null, null);
         log = new ShardLog(
-                state, env, new LossChecks(env), new Counters(), Duration.ofDays(1), () -> Duration.ofMillis(100));
+                state,
+                env,
+                new LossChecks(env),
+                new Counters(),
+                Duration.ofDays(1),
+                () -> Duration.ofMillis(100),
+                Duration.ofMillis(700));
         log.onApplied(() -> writtenAtMillis.add(loop.millis));
     }
 
@@ -88,6 +95,61 @@ class BeatTest {
         fillEvery(400, 8);
 
         assertThat(held).hasSize(3);
+    }
+
+    @Test
+    void aLastingTrickleSkipsBeatsButNotAtFirst() {
+        trickle(20, 30);
+        assertThat(writtenAtMillis.size()).isGreaterThan(195);
+        trickle(30, 30);
+        writtenAtMillis.clear();
+
+        trickle(60, 30);
+
+        assertThat(writtenAtMillis.size()).isBetween(85, 130);
+        assertThat(IntStream.range(1, writtenAtMillis.size())
+                        .mapToLong(i -> writtenAtMillis.get(i) - writtenAtMillis.get(i - 1)))
+                .allMatch(gap -> gap <= 700);
+    }
+
+    @Test
+    void aLogWithEnoughAppendsSkipsNoBeat() {
+        trickle(60, 5);
+
+        assertThat(writtenAtMillis.size()).isGreaterThan(595);
+    }
+
+    @Test
+    void writersThatWaitForEachAcknowledgementGetEveryBeat() {
+        for (int beat = 0; beat < 600; beat++) {
+            List<CompletableFuture<?>> acknowledged = List.of(append("a"), append("b"), append("c"));
+            loop.advance(100);
+            assertThat(acknowledged).allMatch(CompletableFuture::isDone);
+        }
+    }
+
+    @Test
+    void aTrickleHoldsUpNoOtherRecord() {
+        trickle(60, 30);
+        for (int beat = 0; beat < 20; beat++) {
+            append("a");
+            CompletableFuture<?> other = log.barrier(ShardLog.Pace.GATHER);
+            loop.advance(100);
+            assertThat(other).isDone();
+        }
+    }
+
+    private void trickle(int seconds, long gapMillis) {
+        for (long millis = 0; millis < seconds * 1000L; millis += gapMillis) {
+            append("job-" + loop.millis);
+            loop.advance(gapMillis);
+        }
+    }
+
+    private CompletableFuture<?> append(String stream) {
+        var tablet = new TabletRef(TableName.parse("web.clicks"), "t", 0);
+        return log.submit(
+                new LogRecord.Append(tablet, stream, 1, 0, 0, 0, null, 1, new byte[100], null), ShardLog.Pace.GATHER);
     }
 
     private void fillEvery(long millis, int times) {

@@ -49,7 +49,14 @@ class ReadBackTest {
     @BeforeEach
     void claim() {
         state.apply(putClaim(1, 1, "owner"));
-        log = new ShardLog(state, env, new LossChecks(env), new Counters(), Duration.ofDays(1), () -> Duration.ZERO);
+        log = new ShardLog(
+                state,
+                env,
+                new LossChecks(env),
+                new Counters(),
+                Duration.ofDays(1),
+                () -> Duration.ZERO,
+                Duration.ZERO);
     }
 
     @ParameterizedTest

@@ -41,6 +41,12 @@ final class ProtocolOptions {
                     Settings.Builder::gather,
                     "The time between a busy shard's log writes. Longer saves store requests, and shorter acknowledges sooner."),
             tunable(
+                    "quiet-gather",
+                    Kind.DURATION,
+                    Settings::quietGather,
+                    Settings.Builder::quietGather,
+                    "The longest time between the log writes of a shard that gets only a trickle of appends. It cuts a small cluster's bill, and those appends wait longer. With 0s they wait only for gather."),
+            tunable(
                     "pack-interval",
                     Kind.DURATION,
                     Settings::packInterval,

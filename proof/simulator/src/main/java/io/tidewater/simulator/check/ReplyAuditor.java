@@ -9,6 +9,7 @@ import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
             checkFailure(call, failure);
         } else if (call instanceof Call.Routed<?> routed
                 && isAboutNow(call)
-                && !history.hasWrittenSince(node, routed.position(), arrivedAtStep)) {
+                && !history.hasWrittenSince(node, routed.position(), arrivedAtStep)
+                && !(onlyReads(call, reply) && history.hasReadSince(node, routed.position(), arrivedAtStep))) {
             world.fail(Promise.LostClaimCommitsNothing.broken(
                     node + " answered " + call + " without proof that it still owned the shard"));
         }
@@ -85,6 +87,17 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
                 || call instanceof Call.OpenStream
                 || call instanceof Call.ReadTablet
                 || call instanceof Call.DescribeTable;
+    }
+
+    private static boolean onlyReads(Call<?> call, Reply reply) {
+        return call instanceof Call.ReadTablet
+                || call instanceof Call.DescribeTable
+                || (reply instanceof Reply.Opened opened && opened.held() != null);
+    }
+
+    @Override
+    public void missed(StoreRequest request) {
+        history.missed(request);
     }
 
     private static @Nullable Receipt receiptIn(Reply reply) {

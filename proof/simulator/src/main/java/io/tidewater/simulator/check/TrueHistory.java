@@ -60,6 +60,9 @@ public final class TrueHistory {
         final Map<Long, Long> steps = new HashMap<>();
         final Map<Host, Long> lastWriteStep = new HashMap<>();
 
+        /** When each process, as the true owner, last found the next position free. */
+        final Map<Host, Long> lastReadStep = new HashMap<>();
+
         /** It began with an accepted loss, whose snapshot hides whatever lands at or below it. */
         boolean repaired;
 
@@ -126,6 +129,7 @@ public final class TrueHistory {
             var next = new Chronicle(Snapshot.decode(key, Objects.requireNonNull(objects.get(key))));
             next.repaired = true;
             next.lastWriteStep.putAll(chronicleOf(shard).lastWriteStep);
+            next.lastReadStep.putAll(chronicleOf(shard).lastReadStep);
             chronicles.put(shard.name(), next);
             repairedEpochs.put(shard.name(), next.shardState.epoch());
         }
@@ -164,6 +168,30 @@ public final class TrueHistory {
         return chronicles.values().stream()
                 .anyMatch(chronicle -> chronicle.shardState.shard().contains(position)
                         && chronicle.lastWriteStep.getOrDefault(node, -1L) >= step);
+    }
+
+    /** Whether, since that step, the process has found that log's next position free while the log was its own. */
+    boolean hasReadSince(Host node, long position, long step) {
+        return chronicles.values().stream()
+                .anyMatch(chronicle -> chronicle.shardState.shard().contains(position)
+                        && chronicle.lastReadStep.getOrDefault(node, -1L) >= step);
+    }
+
+    void missed(StoreRequest read) {
+        Chronicle chronicle = Keys.isInALog(read.key())
+                ? shardOf(read.key()).map(shard -> chronicles.get(shard.name())).orElse(null)
+                : null;
+        if (chronicle == null) {
+            return;
+        }
+        ShardState shardState = chronicle.shardState;
+        LogRecord.Claim claim = shardState.claim();
+        if (claim != null
+                && claim.address().equals(read.sender().name())
+                && (chronicle.writer == null || chronicle.writer.equals(read.sender()))
+                && read.key().equals(shardState.keyAt(shardState.position() + 1))) {
+            chronicle.lastReadStep.put(read.sender(), world.steps());
+        }
     }
 
     /** Gives each object that this adds to the history to {@code audit}. One that fills a hole may add several. */

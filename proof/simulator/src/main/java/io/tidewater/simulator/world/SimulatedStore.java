@@ -61,6 +61,9 @@ public final class SimulatedStore {
 
         default void stored(StoreRequest request) {}
 
+        /** A read has reached the store, which has no such key. */
+        default void missed(StoreRequest request) {}
+
         default void deleted(Host sender, String key) {}
     }
 
@@ -420,9 +423,14 @@ public final class SimulatedStore {
 
         @Override
         public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
-            return submit(
-                    request(Verb.GET, key, NO_BYTES),
-                    () -> bucket.getRange(key, offset, length).join());
+            var request = request(Verb.GET, key, NO_BYTES);
+            return submit(request, () -> {
+                Optional<byte[]> found = bucket.getRange(key, offset, length).join();
+                if (found.isEmpty()) {
+                    observers.forEach(observer -> observer.missed(request));
+                }
+                return found;
+            });
         }
 
         @Override

@@ -169,7 +169,7 @@ public final class CheckpointCalls {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         Tablet known = context.state().find(ref);
         CompletableFuture<Void> checked = known == null || call.withRows() ? Futures.done() : scrubber.readAhead(known);
-        return checked.thenCompose(_ -> lookup.confirmed(ref))
+        return checked.thenCompose(_ -> lookup.lookedUp(ref))
                 .thenApply(tablet -> views.tablet(
                         tablet,
                         call.withRows(),

@@ -28,7 +28,21 @@ public final class Lookup {
      * have its definition, so that a caller never meets a tablet that knows less than the home has told it.
      */
     CompletableFuture<Tablet> confirmed(TabletRef ref) {
-        return context.log().barrier(ShardLog.Pace.NOW).thenCompose(_ -> {
+        return after(context.log().barrier(ShardLog.Pace.NOW), ref);
+    }
+
+    /** The same for a request that only reads. It seldom costs a write. */
+    CompletableFuture<Tablet> lookedUp(TabletRef ref) {
+        return after(context.log().confirmReceipts(), ref);
+    }
+
+    /** The same for one that is in no hurry, and whose answer has no receipt. */
+    CompletableFuture<Tablet> lookedUpAtLeisure(TabletRef ref) {
+        return after(context.log().confirmAtLeisure(), ref);
+    }
+
+    private CompletableFuture<Tablet> after(CompletableFuture<Void> proof, TabletRef ref) {
+        return proof.thenCompose(_ -> {
             Tablet tablet = existing(ref);
             return tablet.hasIntent()
                     ? propagator.finish(tablet).thenCompose(_ -> confirmed(ref))
@@ -42,7 +56,7 @@ public final class Lookup {
         return tablet != null && expectation.test(tablet) ? Futures.completed(tablet) : confirmed(ref);
     }
 
-    /** For use once a position has counted for the request. */
+    /** For use once ownership has been proved for the request. */
     Tablet existing(TabletRef ref) {
         Tablet tablet = context.state().find(ref);
         if (tablet == null) {

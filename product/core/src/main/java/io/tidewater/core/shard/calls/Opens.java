@@ -96,18 +96,19 @@ final class Opens {
         Long replaces = call.replaces();
         if (holder.isPresent() && replaces != null && replaces != holder.get().token()) {
             settled.complete(null);
-            return lookup.confirmed(ref).thenApply(_ -> new Reply.Opened(holder.get(), true));
+            return lookup.lookedUpAtLeisure(ref).thenApply(_ -> new Reply.Opened(holder.get(), true));
         }
         CompletableFuture<Outcome> outcome = holder.isPresent() && replaces == null
                 ? context.log()
-                        .barrier(ShardLog.Pace.NOW)
+                        .confirmAtLeisure()
                         .thenCompose(_ -> allGone.getAsBoolean() ? Futures.completed(TOO_LATE) : log(ref, call))
                 : log(ref, call);
         return outcome.whenComplete((_, _) -> settled.complete(null)).thenApply(Replies::of);
     }
 
+    /** On a busy log it shares the next write, or each restart of a job would add one for each of its streams. */
     private CompletableFuture<Outcome> log(TabletRef ref, Call.OpenStream call) {
-        return context.log()
-                .submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), ShardLog.Pace.NOW);
+        ShardLog.Pace pace = context.log().isIdle() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
+        return context.log().submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), pace);
     }
 }

@@ -40,7 +40,7 @@ public final class StatsCalls {
 
     /** The other tablets are read before the base table, as for a scan (rule R11), so each row counts once. */
     public CompletableFuture<Reply> ofTable(Call.TableStats call) {
-        return lookup.confirmed(new TabletRef(call.table(), null, 0))
+        return lookup.lookedUp(new TabletRef(call.table(), null, 0))
                 .thenCompose(home -> Futures.all(
                                 IntStream.range(1, home.definition().tablets())
                                         .mapToObj(index -> context.call(new Call.MeasureTablet(
@@ -54,7 +54,7 @@ public final class StatsCalls {
     }
 
     public CompletableFuture<Reply> ofTablet(Call.MeasureTablet call) {
-        return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
+        return lookup.lookedUp(new TabletRef(call.table(), call.tableId(), call.tablet()))
                 .thenApply(this::measure);
     }
 

@@ -60,7 +60,7 @@ public final class StreamCalls {
     }
 
     public CompletableFuture<Reply> list(Call.ListStreams call) {
-        return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
+        return lookup.lookedUp(new TabletRef(call.table(), call.tableId(), call.tablet()))
                 .thenApply(tablet -> new Reply.Streams(tablet.streams().shownStates()));
     }
 

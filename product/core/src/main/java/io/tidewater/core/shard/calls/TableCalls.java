@@ -190,7 +190,7 @@ public final class TableCalls {
     /** A schema may be added during the wait for a version, and must reach every tablet before a writer hears of it. */
     public CompletableFuture<Reply> describe(Call.DescribeTable call) {
         Boolean withMerges = call.withMerges();
-        CompletableFuture<Tablet> found = lookup.confirmed(new TabletRef(call.table(), null, 0));
+        CompletableFuture<Tablet> found = lookup.lookedUp(new TabletRef(call.table(), null, 0));
         return withMerges == null
                 ? found.thenApply(views::table)
                 : found.thenCompose(home -> publisher

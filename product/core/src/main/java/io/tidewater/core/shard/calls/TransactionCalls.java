@@ -70,7 +70,7 @@ public final class TransactionCalls {
     }
 
     public CompletableFuture<Reply> list(Call.ListTransactions call) {
-        return lookup.confirmed(new TabletRef(call.table(), null, 0))
+        return lookup.lookedUp(new TabletRef(call.table(), null, 0))
                 .thenApply(home -> new Reply.Transactions(
                         home.definition().id(),
                         home.transactions().entries().stream()

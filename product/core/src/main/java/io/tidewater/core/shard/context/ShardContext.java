@@ -58,7 +58,7 @@ public final class ShardContext {
             Stalls stalls,
             Supplier<Duration> gather) {
         this.state = state;
-        this.log = new ShardLog(state, env, lossGuard, counters, settings.retention(), gather);
+        this.log = new ShardLog(state, env, lossGuard, counters, settings.retention(), gather, settings.quietGather());
         this.uploads = new Uploads(state, env.store());
         this.env = env;
         this.lossGuard = lossGuard;
