@@ -108,3 +108,22 @@ def test_the_rule_is_set_in_every_way(lazy):
     ]
     cleared = send(lazy, "PATCH", "tables/b.t", {"publish_like_namespace": True})
     assert "publishes_every_merge" not in cleared["definition"]["rules"]
+
+
+def test_compact_joins_each_partitions_files_in_every_way(lazy):
+    with tidewater.connect(lazy.env["TIDEWATER_URL"]) as client:
+        client.create_table("c.t", {"id": "int64", "part": "int64"}, partition_by=["part"])
+        ways = [
+            lambda: lazy.run("compact", "c.t", "--wait"),
+            lambda: client.compact_fully("c.t"),
+            lambda: send(lazy, "POST", "tables/c.t/compact?wait=true"),
+        ]
+        for compact in ways:
+            for rows in (3000, 3):
+                with client.stream("c.t", "s") as stream:
+                    stream.append([{"id": number, "part": number % 3} for number in range(rows)])
+                client.checkpoint("c.t")
+            assert client.table_stats("c.t").files > 3
+            compact()
+            assert client.table_stats("c.t").files == 3
+    assert lazy.read_through_catalog("c.t").num_rows == 3 * 3003

@@ -354,9 +354,13 @@ class Client:
         return session.run_after_queued([table], lambda: Checkpoints(session.router).seal(table))
 
     def compact(self, table: str) -> list[Progress]:
-        """Triggers a pass over each tablet's sealed generations, without waiting."""
+        """Triggers a pass over each tablet's sealed generations, without waiting. With none, small files are joined."""
         described = self.describe_table(table)
         return self._run(lambda router: Checkpoints(router).compact(table, described.id, described.tablets))
+
+    def compact_fully(self, table: str, *, timeout: float | None = None) -> None:
+        """Takes a checkpoint, and waits until the small files of each of the table's partitions have been joined."""
+        self._run(lambda router: Checkpoints(router).compact_fully(table), timeout)
 
     def finish(self, ticket: Ticket, *, timeout: float | None = None, on_progress: OnProgress = None) -> Receipt:
         reply = self._run(lambda router: Checkpoints(router, on_progress).finish(ticket), timeout)

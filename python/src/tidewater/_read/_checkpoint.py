@@ -68,6 +68,12 @@ class Checkpoints:
         replies = await together(self._call(call | {"tablet": tablet}) for tablet in range(tablets))
         return [_progress(table, tablet, reply) for tablet, reply in enumerate(replies)]
 
+    async def compact_fully(self, table: str) -> None:
+        receipt = await self.checkpoint(table)
+        call = {"op": "compact", "table": table, "table_id": receipt["table_id"], "tablet": 0}
+        while (await self._call(call | {"wait_millis": _QUIET_POLL_MILLIS}))["state"] != "done":
+            pass
+
     async def finish(self, ticket: Ticket) -> Message:
         """Only the home's receipt ends the wait. Watching the other tablets triggers them, and tells why they wait."""
         if not ticket.generations:

@@ -410,6 +410,11 @@ public final class Tidewater implements AutoCloseable {
         return await(async.checkpoints().compact(TableName.parse(table)));
     }
 
+    /** Takes a checkpoint, and waits until the small files of each of the table's partitions have been joined. */
+    public void compactFully(String table) {
+        await(async.checkpoints().compactFully(TableName.parse(table)));
+    }
+
     public Receipt finish(Ticket ticket) {
         return reads.note(await(async.checkpoints().finish(ticket)));
     }

@@ -221,11 +221,17 @@ public final class IcebergLake implements Lake {
 
     @Override
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
+            TableDefinition table,
+            BaseTable base,
+            Joining joining,
+            String keyPrefix,
+            long nowMillis,
+            long surelyMillis,
+            Sink sink) {
         return versions.fetch(base)
                 .thenComposeAsync(
                         contents -> rewriter.rewrite(
-                                table, specs.of(table), contents, keyPrefix, nowMillis, surelyMillis, sink),
+                                table, specs.of(table), contents, joining, keyPrefix, nowMillis, surelyMillis, sink),
                         executor);
     }
 

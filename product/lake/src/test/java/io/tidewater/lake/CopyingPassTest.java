@@ -58,7 +58,7 @@ class CopyingPassTest {
         TestTable table = tableOf(Effort.COPY, rows, merges);
         List<String> before = table.rows();
         assertThat(sizeOf(table)).isGreaterThan(2 * compressed);
-        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.SHRINKING);
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.SETTLING);
 
         table.finish(table.startRewrite());
 

@@ -9,6 +9,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.lake.keys.KeyHistory;
@@ -187,7 +188,13 @@ class KeysTest {
         table.advance(KEEP_DELETES.multipliedBy(2));
 
         table.finish(Futures.await(table.lake.rewrite(
-                table.definition, table.base, table.nextPrefix(), table.nowMillis, surely, _ -> Futures.done())));
+                table.definition,
+                table.base,
+                Lake.Joining.SPARINGLY,
+                table.nextPrefix(),
+                table.nowMillis,
+                surely,
+                _ -> Futures.done())));
 
         assertThat(table.summary()).containsEntry("tidewater.marker-records", "1");
     }

@@ -7,6 +7,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Effort;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.iceberg.Entries;
@@ -187,7 +188,8 @@ final class LakeBenchmark {
         for (int rows : new int[] {2850, 40_000, 70_000}) {
             var table = new TestTable(EVENTS);
             repeat(10, () -> table.append(events(rows)));
-            Runnable round = () -> table.lake.rewrite(table.definition, table.base, "k", 0, 0, _ -> Futures.done());
+            Runnable round = () -> table.lake.rewrite(
+                    table.definition, table.base, Lake.Joining.SPARINGLY, "k", 0, 0, _ -> Futures.done());
             double micros = bestCpuMicros(round);
             table.finish(table.startRewrite());
             System.out.printf(

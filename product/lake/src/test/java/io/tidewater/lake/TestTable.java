@@ -54,6 +54,8 @@ import org.apache.iceberg.PartitionSpec;
 
 /** One table, with the core's part played in the simplest way: upload, move the pointer, delete what is obsolete. */
 final class TestTable {
+    Lake.Joining joining = Lake.Joining.SPARINGLY;
+
     final FakeStore store = new FakeStore();
 
     /** The segments that the catalog has found to be lost. */
@@ -207,7 +209,7 @@ final class TestTable {
     }
 
     Rewrite startRewrite() {
-        return Futures.await(lake.rewrite(definition, base, nextPrefix(), nowMillis, nowMillis, this::upload));
+        return Futures.await(lake.rewrite(definition, base, joining, nextPrefix(), nowMillis, nowMillis, this::upload));
     }
 
     void finish(Rewrite rewrite) {

@@ -443,7 +443,9 @@ paths:
     parameters: [{$ref: '#/components/parameters/table'}]
     post:
       operationId: compact
-      summary: Queues a pass for every tablet.
+      summary: Queues a pass for every tablet. If nothing is sealed, the table's small files are joined.
+      parameters:
+        - {name: wait, in: query, schema: {type: boolean}, description: Takes a checkpoint and answers once the files are joined. No tablet is listed then.}
       responses:
         '200':
           description: Success
@@ -1105,13 +1107,14 @@ components:
         all: {type: boolean, description: Asks tablet 0 to seal the other tablets too.}
     CompactCall:
       type: object
-      description: Queues a pass. It is never rejected.
+      description: Queues a pass. A home that has nothing sealed joins small files. It is never rejected.
       required: [op, table, table_id, tablet]
       properties:
         op: {const: compact}
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         tablet: {type: integer, format: int32}
+        wait_millis: {type: integer, format: int64, description: Has the home do both and wait up to this long. Repeat the call until the state is done.}
     WatchCall:
       type: object
       description: Triggers a pass, and waits up to a minute for a ticket to be published.

@@ -717,9 +717,22 @@ public sealed interface Call<R extends Reply> {
         }
     }
 
-    /** Queues a pass over the tablet's sealed generations. It is never rejected, and a repeat adds nothing. */
+    /**
+     * Queues a pass over the tablet's sealed generations. A home that has none joins the base table's small files instead. It is never
+     * rejected, and a repeat adds nothing.
+     *
+     * @param waitMillis has the home do both, one after the other, and wait up to this long for that to end
+     */
     @JsonTypeName("compact")
-    record Compact(TableName table, String tableId, int tablet) implements ToTablet<Reply.Progress> {}
+    record Compact(
+            TableName table,
+            String tableId,
+            int tablet,
+            @Nullable Long waitMillis) implements ToTablet<Reply.Progress> {
+        public Compact(TableName table, String tableId, int tablet) {
+            this(table, tableId, tablet, null);
+        }
+    }
 
     /**
      * Triggers a pass, then waits up to {@code waitMillis} for a ticket's {@code generations} to be published. The home

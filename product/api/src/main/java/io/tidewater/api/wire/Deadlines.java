@@ -16,6 +16,9 @@ public final class Deadlines {
         if (call instanceof Call.Watch watch) {
             return watch.waitMillis();
         }
+        if (call instanceof Call.Compact compact && compact.waitMillis() != null) {
+            return compact.waitMillis();
+        }
         if (call instanceof Call.DeleteRows delete) {
             return delete.waitMillis();
         }

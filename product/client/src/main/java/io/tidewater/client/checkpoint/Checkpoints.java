@@ -5,6 +5,7 @@ import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * is no time bound. Cancelling a future abandons the work and leaves nothing to clean up. Thread-safe.
  */
 public final class Checkpoints {
+    private static final long COMPACTION_POLL_MILLIS = 10_000;
+
     private final Caller caller;
     private final Scheduler scheduler;
     private final OpenWriters writers;
@@ -94,7 +97,7 @@ public final class Checkpoints {
                                 .thenApply(Sealing::ticket)));
     }
 
-    /** The second step alone: queues a pass for each tablet, and gives each one's progress. */
+    /** The second step alone: queues a pass for each tablet, and gives each one's progress. If nothing is sealed, the table's small files are joined. */
     public CompletableFuture<List<Reply.Progress>> compact(TableName table) {
         return Operation.run(
                 caller,
@@ -104,6 +107,23 @@ public final class Checkpoints {
                         .thenCompose(definition -> operation.all(IntStream.range(0, definition.tablets())
                                 .mapToObj(tablet -> operation.call(new Call.Compact(table, definition.id(), tablet)))
                                 .toList())));
+    }
+
+    /** Takes a checkpoint, and completes once the small files of each of the table's partitions have been joined. */
+    public CompletableFuture<Void> compactFully(TableName table) {
+        return Operation.run(
+                caller,
+                operation -> operation
+                        .adopt(checkpoint(table))
+                        .thenCompose(receipt -> untilDone(
+                                operation, new Call.Compact(table, receipt.tableId(), 0, COMPACTION_POLL_MILLIS))));
+    }
+
+    private static CompletableFuture<Void> untilDone(Operation operation, Call.Compact call) {
+        return operation
+                .call(call)
+                .thenCompose(progress ->
+                        progress.state() == Reply.Progress.State.DONE ? Futures.done() : untilDone(operation, call));
     }
 
     /** Finishes a ticket, whoever sealed it, without sealing again. */

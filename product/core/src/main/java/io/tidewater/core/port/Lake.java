@@ -55,7 +55,13 @@ public interface Lake {
      * @param surelyMillis a time that has come by both the node's clock and the store's. Markers expire by it (rule R7)
      */
     CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink);
+            TableDefinition table,
+            BaseTable base,
+            Joining joining,
+            String keyPrefix,
+            long nowMillis,
+            long surelyMillis,
+            Sink sink);
 
     /** What this version's data files add up to. It reads only metadata. */
     CompletableFuture<Totals> totalsOf(BaseTable base);
@@ -99,10 +105,20 @@ public interface Lake {
         COPY
     }
 
+    /** How readily a round writes a partition's larger files again, to join smaller ones to them. */
+    enum Joining {
+        /** More commits are coming, which would soon undo the work. */
+        SPARINGLY,
+        /** The table has stopped getting commits. */
+        AT_REST,
+        /** A user has asked for it. */
+        ALL
+    }
+
     enum Upkeep {
         NONE,
-        /** Raw pages may make the table over a tenth larger. If commits go on, their next round will see to that. */
-        SHRINKING,
+        /** It has raw pages or small files that should not stay for ever. If commits go on, their next round will see to that. */
+        SETTLING,
         /** Small files, manifests or old snapshots have gathered. */
         TIDYING,
         /** Stock readers may misread some files until they are written again. Such a round also tidies. */
@@ -146,14 +162,14 @@ public interface Lake {
     /** What a round of maintenance has made. Once it is uploaded, the lake that made it takes it in a {@link TableChange.Replace}. */
     interface Rewrite {
         List<Upload> uploads();
+
+        /** Whether files are left that the round had no room for. */
+        boolean more();
     }
 
     /** What a round of a removal has made, for a {@link TableChange.Remove}. */
     interface Sifted extends Rewrite {
         /** Whether there is anything to publish. */
         boolean changesFiles();
-
-        /** Whether files are left that the round had no room for. */
-        boolean more();
     }
 }

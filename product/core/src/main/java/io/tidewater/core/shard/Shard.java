@@ -197,7 +197,8 @@ public final class Shard {
         appends = new AppendCalls(context, lookup, leases, schemas, admission, store, load);
         var waits = new CheckpointWaits(node.env().loop());
         seals = new Seals(context, lookup, views, merger, publisher, demands, waits);
-        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, demands, scrubber, waits);
+        checkpoints =
+                new CheckpointCalls(context, lookup, views, merger, publisher, demands, scrubber, maintainer, waits);
         stats = new StatsCalls(context, lookup, waits);
         namespaces = new NamespaceCalls(context);
         namespaces.start();

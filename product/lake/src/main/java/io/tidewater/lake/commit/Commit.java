@@ -34,6 +34,9 @@ import java.util.stream.Stream;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
+    /** With so many files since its last round, a table should have another if it gets no more commits. */
+    private static final int LOOSE_FILES = 8;
+
     private static final Contents NO_ROWS = new Contents("", new byte[0], List.of(), List.of());
 
     private final LakeStore store;
@@ -202,6 +205,14 @@ public final class Commit {
                 sequence, id, parentId, timestampMillis, marked.entries(), store.locationOf(list.key()), schemaId));
     }
 
+    private boolean isLoose() {
+        int files = 0;
+        for (Manifest manifest : manifests) {
+            files += manifest.is(Manifest.Kind.FRESH) ? manifest.files() : 0;
+        }
+        return files >= LOOSE_FILES;
+    }
+
     private long swellingBytes() {
         long rawBytes = 0;
         for (Manifest manifest : manifests) {
@@ -243,8 +254,9 @@ public final class Commit {
         if (level >= TimeTravelGuard.STORED_FROM_LEVEL) {
             next = next.withSnapshots(TimeTravelGuard.storedSnapshotsOf(next));
         }
+        String prefix = !wantsMaintenance && isLoose() ? VersionNames.loose(keyPrefix) : keyPrefix;
         Upload metadata = CheckedKeys.name(
-                RawBytes.prefixed(legible ? VersionNames.legible(keyPrefix) : keyPrefix, swellingBytes())
+                RawBytes.prefixed(legible ? VersionNames.legible(prefix) : prefix, swellingBytes())
                         + VersionNames.stemOf(outdated),
                 ".metadata.json",
                 CommitChecks.readableJson(table.name(), next));

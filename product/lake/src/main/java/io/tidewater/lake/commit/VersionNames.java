@@ -17,7 +17,14 @@ public final class VersionNames {
     /** Marks an outdated version whose files only hold dropped values. */
     private static final String LEGIBLE = "legible-";
 
+    /** Marks a version with enough new files to be worth a round if it stays the last. */
+    private static final String LOOSE = "loose-";
+
     private VersionNames() {}
+
+    static String loose(String keyPrefix) {
+        return keyPrefix + LOOSE;
+    }
 
     static String legible(String keyPrefix) {
         return keyPrefix + LEGIBLE;
@@ -43,7 +50,10 @@ public final class VersionNames {
 
     /** For an earlier release's version it errs towards a renewal, whose first round finds out. */
     public static Upkeep upkeepOf(TableDefinition table, BaseTable base) {
-        Upkeep ifTidy = RawBytes.in(base.metadataKey()) > 0 ? Upkeep.SHRINKING : Upkeep.NONE;
+        Upkeep ifTidy =
+                RawBytes.in(base.metadataKey()) > 0 || base.metadataKey().contains(LOOSE)
+                        ? Upkeep.SETTLING
+                        : Upkeep.NONE;
         Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
         if (base.manifestListKey() == null || has(base, SOUND)) {
             return otherwise;

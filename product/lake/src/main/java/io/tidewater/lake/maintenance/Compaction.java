@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
@@ -47,6 +48,7 @@ final class Compaction {
     private final TableDefinition table;
     private final PartitionSpec currentSpec;
     private final StandingRows standing;
+    private final ToLongFunction<List<DataFile>> odds;
     private final Plan plan;
     private final List<DataFile> renewed;
     private final List<DataFile> outdated;
@@ -62,13 +64,15 @@ final class Compaction {
             PartitionSpec currentSpec,
             StandingRows standing,
             List<DataFile> files,
-            Set<String> aside) {
+            Set<String> aside,
+            ToLongFunction<List<DataFile>> odds) {
         this.store = store;
         this.table = table;
         this.currentSpec = currentSpec;
         this.standing = standing;
         this.plan = Policy.plan(
-                files.stream().filter(file -> !aside.contains(file.location())).toList(), standing::weightOf);
+                files.stream().filter(file -> !aside.contains(file.location())).toList(), standing::weightOf, odds);
+        this.odds = odds;
         int needed = FileSchemas.oldestThatServes(table);
         this.outdated = files.stream()
                 .filter(file -> FileSchemas.idIn(file.location()) < needed
@@ -111,7 +115,7 @@ final class Compaction {
             if (sound.size() < 2) {
                 continue;
             }
-            for (List<DataFile> group : widths.divide(sound, standing::weightOf)) {
+            for (List<DataFile> group : widths.divide(sound, standing::weightOf, odds)) {
                 joined = joined.thenComposeAsync(_ -> join(group, rewriter), executor);
             }
         }

@@ -1,6 +1,7 @@
 package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.port.Lake.Joining;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
@@ -15,11 +16,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /** When a round of maintenance is due, and what it takes on. Pure. */
@@ -39,6 +43,12 @@ public final class Policy {
 
     private static final long ROUND_BYTES = 4 * SMALL_BYTES;
     private static final long ROUND_ROWS = 4 * SMALL_ROWS;
+    /** A table may wake again, and one with a commit every hour must not have its files written again for each. */
+    private static final long ODDS_AT_REST = 8;
+
+    /** The doubling rule leaves nothing so uneven. Only a few late rows do, which are not worth writing their period again. */
+    private static final long ODDS_OF_AN_ENDED_PERIOD = 64;
+
     /** Fewer new rows than this wait for their table's next round to be sorted. */
     private static final long UNSORTED_ROWS = 100_000;
 
@@ -235,8 +245,10 @@ public final class Policy {
      * In each partition, joins the smallest files for as long as the largest of them has no more rows than the rest
      * together. So a row's file at least doubles whenever the row is rewritten, and each file that is left is larger
      * than all smaller ones together: both rewrites per row and small files per partition are logarithmic.
+     *
+     * @param oddsOf how many times as many rows that file may have instead, given its partition's small files
      */
-    static Plan plan(List<DataFile> files, ToLongFunction<DataFile> rowsOf) {
+    static Plan plan(List<DataFile> files, ToLongFunction<DataFile> rowsOf, ToLongFunction<List<DataFile>> oddsOf) {
         var partitions = new LinkedHashMap<List<@Nullable Object>, List<DataFile>>();
         for (DataFile file : files) {
             if (isSmall(file)) {
@@ -251,8 +263,9 @@ public final class Policy {
         for (List<DataFile> small : partitions.values()) {
             var ascending =
                     small.stream().sorted(Comparator.comparingLong(rowsOf)).toList();
-            int affordable = joinable(ascending.subList(0, budget.covers(ascending)), rowsOf);
-            cutShort |= affordable < joinable(ascending, rowsOf);
+            long odds = oddsOf.applyAsLong(small);
+            int affordable = joinable(ascending.subList(0, budget.covers(ascending)), rowsOf, odds);
+            cutShort |= affordable < joinable(ascending, rowsOf, odds);
             if (affordable > 0) {
                 var group = new ArrayList<>(small);
                 group.retainAll(ascending.subList(0, affordable));
@@ -261,6 +274,22 @@ public final class Policy {
             }
         }
         return new Plan(groups, cutShort && !groups.isEmpty());
+    }
+
+    /**
+     * The odds for a {@link #plan}. A period of time has ended if the table has had commits since its last round, and none had a row of it.
+     *
+     * @param isFresh whether a file has come since the last round
+     */
+    static ToLongFunction<List<DataFile>> oddsFor(
+            Joining joining, PartitionSpec spec, List<DataFile> files, Predicate<DataFile> isFresh) {
+        if (joining == Joining.ALL) {
+            return _ -> SMALL_ROWS;
+        }
+        boolean periodsEnd = IntStream.range(0, spec.fields().size()).anyMatch(field -> Shelves.isTime(spec, field))
+                && files.stream().anyMatch(isFresh);
+        long otherwise = joining == Joining.AT_REST ? ODDS_AT_REST : 1;
+        return partition -> periodsEnd && partition.stream().noneMatch(isFresh) ? ODDS_OF_AN_ENDED_PERIOD : otherwise;
     }
 
     /** Iceberg's own tuples will not do as keys: they compare binary values by identity. */
@@ -272,12 +301,12 @@ public final class Policy {
         return values;
     }
 
-    private static int joinable(List<DataFile> ascending, ToLongFunction<DataFile> rowsOf) {
+    private static int joinable(List<DataFile> ascending, ToLongFunction<DataFile> rowsOf, long odds) {
         int count = 0;
         long rowsBefore = 0;
         for (int i = 0; i < ascending.size(); i++) {
             long rows = rowsOf.applyAsLong(ascending.get(i));
-            if (i > 0 && rows <= rowsBefore) {
+            if (i > 0 && rows <= odds * rowsBefore) {
                 count = i + 1;
             }
             rowsBefore += rows;

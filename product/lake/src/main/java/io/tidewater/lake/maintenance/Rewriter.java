@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.memory.Budget;
+import io.tidewater.core.port.Lake.Joining;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.commit.VersionCache.Contents;
@@ -59,6 +60,7 @@ public final class Rewriter {
             TableDefinition table,
             TableSpecs specs,
             Contents base,
+            Joining joining,
             String keyPrefix,
             long nowMillis,
             long surelyMillis,
@@ -77,11 +79,15 @@ public final class Rewriter {
             }
             List<Manifest> folded = Policy.manifestsToFold(table, base.manifests(), worn, nowMillis);
             var round = new Round(table, specs, standing, metadata, folded, keyPrefix, nowMillis);
-            boolean leavesWork =
-                    !folded.containsAll(Policy.unsorted(table, base.manifests())) || !folded.containsAll(worn);
+            boolean leavesWork = !folded.containsAll(Policy.unsorted(table, base.manifests()))
+                    || !folded.containsAll(worn)
+                    || (joining != Joining.SPARINGLY
+                            && !base.manifests().stream()
+                                    .filter(manifest -> manifest.is(Kind.FRESH))
+                                    .allMatch(folded::contains));
             return manifests
                     .fetch(folded, specs)
-                    .thenComposeAsync(fetched -> round.run(fetched, leavesWork, sink), executor);
+                    .thenComposeAsync(fetched -> round.run(fetched, joining, leavesWork, sink), executor);
         });
     }
 
@@ -147,12 +153,18 @@ public final class Rewriter {
             this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, boolean othersNeedRewriting, Sink sink) {
+        CompletableFuture<Rewrite> run(
+                Manifests.Fetched fetched, Joining joining, boolean othersNeedRewriting, Sink sink) {
             leavesWork = othersNeedRewriting;
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
-            var compaction = new Compaction(store, table, specs.current(), standing, files, asideAmong(fetched));
+            Set<Long> appends = folded.stream()
+                    .filter(manifest -> manifest.is(Kind.FRESH))
+                    .map(Manifest::snapshotId)
+                    .collect(Collectors.toSet());
+            var odds = Policy.oddsFor(joining, spec, files, file -> appends.contains(addedBy.get(file.location())));
+            var compaction = new Compaction(store, table, specs.current(), standing, files, asideAmong(fetched), odds);
             var encoder = new DataFileEncoder(spec, keyPrefix + "c", table.schemaId());
             return compaction
                     .fetch()

@@ -117,7 +117,7 @@ final class Shelves {
         return "-p" + HexFormat.of().toHexDigits(UUID.nameUUIDFromBytes(prefix).getLeastSignificantBits()) + "-";
     }
 
-    private static boolean isTime(PartitionSpec spec, int field) {
+    static boolean isTime(PartitionSpec spec, int field) {
         Type.TypeID source =
                 spec.schema().findType(spec.fields().get(field).sourceId()).typeId();
         return source == Type.TypeID.DATE || source == Type.TypeID.TIMESTAMP;

@@ -23,7 +23,8 @@ final class Widths {
     }
 
     /** What to join of files that the {@link Policy} would join. */
-    List<List<DataFile>> divide(List<DataFile> planned, ToLongFunction<DataFile> rowsOf) {
+    List<List<DataFile>> divide(
+            List<DataFile> planned, ToLongFunction<DataFile> rowsOf, ToLongFunction<List<DataFile>> odds) {
         List<Input> inputs = planned.stream()
                 .map(file -> new Input(file, widthOf.applyAsLong(file)))
                 .toList();
@@ -42,7 +43,7 @@ final class Widths {
             List<Input> alike =
                     left.stream().filter(input -> input.width <= 2 * narrowest).toList();
             left.removeIf(input -> input.width <= 2 * narrowest);
-            groups.addAll(Policy.plan(alike.stream().map(Input::file).toList(), rowsOf)
+            groups.addAll(Policy.plan(alike.stream().map(Input::file).toList(), rowsOf, odds)
                     .groups());
         }
         return groups;

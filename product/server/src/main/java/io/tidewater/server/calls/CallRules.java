@@ -171,7 +171,12 @@ public final class CallRules {
             }
             case Call.ListStreams list -> tableId(list.tableId());
             case Call.Seal seal -> tableId(seal.tableId());
-            case Call.Compact compact -> tableId(compact.tableId());
+            case Call.Compact compact -> {
+                tableId(compact.tableId());
+                if (compact.waitMillis() != null) {
+                    within("wait_millis", compact.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
+                }
+            }
             case Call.ScanTable scan -> text("version", scan.version(), MAX_SHORT_TEXT);
             case Call.ReadTablet read -> tableId(read.tableId());
             default -> {}

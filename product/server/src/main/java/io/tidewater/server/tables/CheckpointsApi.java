@@ -15,6 +15,7 @@ import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Parameters;
 import java.util.List;
 
 /** A checkpoint and its steps as routes. The loop lives only as long as the request, and leaves nothing behind. */
@@ -73,7 +74,12 @@ public final class CheckpointsApi {
     }
 
     private Answer compact(Exchange exchange) {
-        TableName table = exchange.parameters().only().table();
+        Parameters given = exchange.parameters().only("wait");
+        TableName table = given.table();
+        if (given.choice("wait", List.of(false, true)).orElse(false)) {
+            exchange.await(client.checkpoints(exchange).compactFully(table));
+            return Answer.json(new Triggered(List.of()));
+        }
         return Answer.json(
                 new Triggered(exchange.await(client.checkpoints(exchange).compact(table))));
     }

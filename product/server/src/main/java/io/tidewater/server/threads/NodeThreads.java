@@ -2,6 +2,8 @@ package io.tidewater.server.threads;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.time.ThreadScheduler;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +39,19 @@ public final class NodeThreads implements AutoCloseable {
     private final Executor commits = new Rounds(pool("commit", cores, Priority.NORMAL), BETWEEN_COMMITS);
     private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
-    private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
+    private final Executor maintenance = new Floor(
+            pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES),
+            pool("maintenance-floor", 1, Priority.NORMAL),
+            System::nanoTime,
+            () -> Threads.BEAN.getCurrentThreadCpuTime());
     private final Executor removals = pool("removal", Math.max(2, cores / 4), Priority.BELOW_PASSES);
     private final Executor decoding = scanPool("decode", cores);
     private final Executor scans;
+
+    /** Loaded by the first round of maintenance, and not while the node starts. */
+    private static final class Threads {
+        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+    }
 
     public NodeThreads(int scanThreads) {
         scans = scanPool("scan", scanThreads);

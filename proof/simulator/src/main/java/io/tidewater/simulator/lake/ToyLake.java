@@ -347,7 +347,7 @@ public final class ToyLake implements Lake {
         if (isOutdated(base.metadataKey())) {
             return Upkeep.RENEWAL;
         }
-        Upkeep ifTidy = isRaw(base.metadataKey()) ? Upkeep.SHRINKING : Upkeep.NONE;
+        Upkeep ifTidy = isRaw(base.metadataKey()) ? Upkeep.SETTLING : Upkeep.NONE;
         return base.wantsMaintenance() ? Upkeep.TIDYING : ifTidy;
     }
 
@@ -368,7 +368,13 @@ public final class ToyLake implements Lake {
 
     @Override
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, long surelyMillis, Sink sink) {
+            TableDefinition table,
+            BaseTable base,
+            Joining joining,
+            String keyPrefix,
+            long nowMillis,
+            long surelyMillis,
+            Sink sink) {
         return load(base)
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(
@@ -445,6 +451,11 @@ public final class ToyLake implements Lake {
     /** @param order for each of its rows, where that lay in the files that it replaces */
     private record Compaction(int schemaId, List<String> replaced, List<Integer> order, Upload compacted)
             implements Rewrite {
+        @Override
+        public boolean more() {
+            return false;
+        }
+
         Stamps inItsOrder(Stamps before) {
             long[] each = LongStream.generate(before.ofEachRow()::nextLong)
                     .limit(order.size())

@@ -10,6 +10,7 @@ import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.maintenance.Maintainer;
 import io.tidewater.core.shard.maintenance.Scrubber;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.merge.StoredOffers;
@@ -34,6 +35,7 @@ public final class CheckpointCalls {
     private final Publisher publisher;
     private final Demands demands;
     private final Scrubber scrubber;
+    private final Maintainer maintainer;
     private final CheckpointWaits waits;
 
     public CheckpointCalls(
@@ -44,6 +46,7 @@ public final class CheckpointCalls {
             Publisher publisher,
             Demands demands,
             Scrubber scrubber,
+            Maintainer maintainer,
             CheckpointWaits waits) {
         this.context = context;
         this.lookup = lookup;
@@ -52,6 +55,7 @@ public final class CheckpointCalls {
         this.publisher = publisher;
         this.demands = demands;
         this.scrubber = scrubber;
+        this.maintainer = maintainer;
         this.waits = waits;
     }
 
@@ -61,9 +65,34 @@ public final class CheckpointCalls {
         if (known != null && known.generations().hasSealed()) {
             merger.trigger(known);
         }
-        return lookup.confirmed(ref).thenApply(tablet -> {
+        // A caller between its seal and its watch is taking a checkpoint, and should not pay for a round each time.
+        boolean isStep = known == null || known.generations().hasSealed();
+        return lookup.confirmed(ref).thenCompose(tablet -> {
             merger.trigger(tablet);
-            return Objects.requireNonNullElse(progressOf(tablet), new Progress(Progress.State.DONE, 0, null, null));
+            Long waitMillis = call.waitMillis();
+            if (tablet.isHome() && waitMillis != null) {
+                return progressWithin(Duration.ofMillis(waitMillis), joinFiles(tablet), ref);
+            }
+            if (tablet.isHome() && !isStep) {
+                var _ = joinFiles(tablet);
+            }
+            return Futures.completed(
+                    Objects.requireNonNullElse(progressOf(tablet), new Progress(Progress.State.DONE, 0, null, null)));
+        });
+    }
+
+    private CompletableFuture<Void> joinFiles(Tablet home) {
+        long sealed = home.generations().sealedThrough();
+        return demands.until(home, () -> home.generations().retiredThrough() >= sealed)
+                .thenCompose(_ -> maintainer.compact(home));
+    }
+
+    private CompletableFuture<Reply> progressWithin(Duration wait, CompletableFuture<Void> joined, TabletRef ref) {
+        CompletableFuture<Progress.State> state = joined.thenApply(_ -> Progress.State.DONE);
+        Scheduler.Timer expiry = context.env().loop().schedule(wait, () -> state.complete(Progress.State.RUNNING));
+        return state.whenComplete((_, _) -> expiry.cancel()).thenApply(reached -> {
+            lookup.existing(ref);
+            return new Progress(reached, 0, null, null);
         });
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.core.shard.maintenance;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.port.Lake.Joining;
 import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.TableChange;
@@ -38,6 +39,7 @@ public final class Maintainer {
 
     private final SchemaRewrites schemaRewrites;
     private final Remover remover;
+    private final Compactions compactions;
 
     private final Map<Lane, Line> lines = new HashMap<>();
 
@@ -56,6 +58,7 @@ public final class Maintainer {
         this.pool = pool;
         this.publisher = publisher;
         this.schemaRewrites = publisher.schemaRewrites();
+        this.compactions = new Compactions(context);
         this.remover = new Remover(context, pool, publisher);
         context.log().onClose(() -> rounds.values().forEach(pool::remove));
         context.log().onClose(() -> rounds.values().forEach(Round::endStall));
@@ -75,7 +78,20 @@ public final class Maintainer {
         return job.outcome();
     }
 
+    /** Joins the small files of each of the table's partitions, and completes once that is published or the table is dropped. */
+    public CompletableFuture<Void> compact(Tablet home) {
+        if (!context.log().isOpen()) {
+            return Futures.failed(context.log().moved());
+        }
+        CompletableFuture<Void> done = compactions.ask(home);
+        consider(home);
+        return done;
+    }
+
     public void consider(Tablet tablet) {
+        if (tablet.isDropped()) {
+            compactions.end(tablet, null);
+        }
         remover.endThoseOfDropped(tablet);
         if (!wantsMaintenance(tablet)) {
             return;
@@ -138,7 +154,7 @@ public final class Maintainer {
     }
 
     private long leadOf(Tablet home) {
-        if (remover.isAwaited(home)) {
+        if (remover.isAwaited(home) || compactions.isAsked(home)) {
             return LEAD.toNanos();
         }
         if (schemaRewrites.upkeepOf(home) != Upkeep.RENEWAL) {
@@ -156,7 +172,9 @@ public final class Maintainer {
         if (!tablet.isHome() || tablet.isDropped()) {
             return Agenda.WHEN_CHANGED;
         }
-        if (schemaRewrites.upkeepOf(tablet) != Upkeep.NONE || remover.hasJobsOn(tablet)) {
+        if (schemaRewrites.upkeepOf(tablet) != Upkeep.NONE
+                || remover.hasJobsOn(tablet)
+                || compactions.isAsked(tablet)) {
             return Agenda.NEXT_ROUND;
         }
         Long purgeAt = tablet.home().base().purgeAtMillis();
@@ -168,6 +186,7 @@ public final class Maintainer {
         Long purgeAt = home.home().base().purgeAtMillis();
         return (schemaRewrites.upkeepOf(home) != Upkeep.NONE
                         && schemaRewrites.phaseOf(home) != SchemaRewrites.Phase.PUT_OFF)
+                || compactions.isAsked(home)
                 || (purgeAt != null && purgeAt <= context.commitTimeMillis());
     }
 
@@ -222,6 +241,7 @@ public final class Maintainer {
                     rounds.remove(home);
                     endStall();
                 } else if (context.log().isOpen()) {
+                    compactions.end(home, failure);
                     stall = stall == null
                             ? context.stalls()
                                     .begin(
@@ -264,6 +284,8 @@ public final class Maintainer {
 
         private CompletableFuture<Void> rewrite(Workers.Worker worker) {
             Due due = worker.due();
+            Joining joining = compactions.nextFor(home, schemaRewrites.upkeepOf(home) == Upkeep.SETTLING);
+            long sequence = home.home().base().timeline().sequence();
             return context.uploads()
                     .withUploadId(
                             home.definition(),
@@ -272,6 +294,7 @@ public final class Maintainer {
                                             .rewrite(
                                                     home.definition(),
                                                     home.home().base(),
+                                                    joining,
                                                     uploadId.keyPrefix(),
                                                     context.commitTimeMillis(),
                                                     Math.min(
@@ -290,7 +313,16 @@ public final class Maintainer {
                                                             home,
                                                             new TableChange.Replace(rewrite),
                                                             List.of(uploadId.number()));
-                                                });
+                                                })
+                                                .thenRun(() -> compactions.published(
+                                                        home,
+                                                        joining,
+                                                        rewrite.more(),
+                                                        home.home()
+                                                                        .base()
+                                                                        .timeline()
+                                                                        .sequence()
+                                                                == sequence));
                                     }))
                     .thenRun(() -> context.counters().increment(Counters.Count.REWRITES));
         }

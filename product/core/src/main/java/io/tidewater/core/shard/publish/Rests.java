@@ -12,8 +12,8 @@ import java.util.WeakHashMap;
 import java.util.function.Consumer;
 
 /**
- * Tells when a table has stopped getting commits. One that gets them has a round of maintenance coming anyway, so only
- * one at rest is worth a round for its raw pages. A new owner starts the wait again. Runs on the loop.
+ * Tells when a table has stopped getting rows. One that gets them has a round of maintenance coming anyway, so only
+ * one at rest is worth a round for its raw pages and its last small files. A new owner starts the wait again. Runs on the loop.
  */
 final class Rests {
     private static final Duration LONGEST_GAP = Duration.ofMinutes(20);
@@ -32,6 +32,10 @@ final class Rests {
 
     /** If it is not, the listener is told when to ask again. */
     boolean isAtRest(Tablet home) {
+        if (!home.generations().merges().isEmpty()) {
+            // The listener hears of their version.
+            return false;
+        }
         String version = home.home().base().metadataKey();
         boolean rests = version.equals(versions.get(home));
         if (!rests && watched.add(home)) {

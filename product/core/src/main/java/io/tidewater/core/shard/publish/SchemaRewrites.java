@@ -62,7 +62,7 @@ public final class SchemaRewrites {
         this.rests = new Rests(context, onAwaited);
     }
 
-    /** Shrinking counts only once the table is at rest. */
+    /** Settling counts only once the table is at rest. */
     public Upkeep upkeepOf(Tablet home) {
         Upkeep upkeep =
                 context.env().lake().upkeepOf(home.definition(), home.home().base());
@@ -71,7 +71,7 @@ public final class SchemaRewrites {
         } else {
             turnedAwaySinceNanos.remove(home);
         }
-        return upkeep == Upkeep.SHRINKING && !rests.isAtRest(home) ? Upkeep.NONE : upkeep;
+        return upkeep == Upkeep.SETTLING && !rests.isAtRest(home) ? Upkeep.NONE : upkeep;
     }
 
     /** The tables whose stock readers have waited longest, or null if none wait. */
