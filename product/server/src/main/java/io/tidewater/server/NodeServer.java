@@ -136,7 +136,7 @@ public final class NodeServer implements AutoCloseable {
                 settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
         opened.push(s3);
         Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
-                .openOrCreate(settings.protocol().shards());
+                .openOrCreate(settings.protocol().firstShards());
         var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
         endpoints.admit(settings.find(Options.BUCKET_MOVED).orElse(""));
         opened.push(endpoints.answerCalls());

@@ -49,6 +49,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int MEBIBYTES_A_CORE = 4096;
+    /** What a cluster of three nodes splits into under load. Starting so keeps those splits out of measurements. */
+    private static final int GROWN_SHARDS = 12;
+
     private static final List<String> FILE_SETTINGS = List.of("tokens-file", "tls-cert", "tls-key", "tls-ca");
 
     private final ClusterOptions options;
@@ -86,6 +89,7 @@ public final class LocalCluster implements AutoCloseable {
             if (credentials != null) {
                 credentials.nodeSettings().forEach(node::set);
             }
+            node.set("shards", Integer.toString(GROWN_SHARDS));
             options.nodeSettings().forEach(node::set);
             FILE_SETTINGS.forEach(key -> givenFile(key).ifPresent(file -> node.set(key, file.toString())));
             nodes.add(node);

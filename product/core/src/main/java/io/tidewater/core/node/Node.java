@@ -126,7 +126,7 @@ public final class Node {
         return SpareRecords.backUp(
                         ClusterFile.openOrCreate(
                                 env.store(),
-                                ClusterFile.fresh(settings.shards())
+                                ClusterFile.fresh(settings.firstShards())
                                         .at(env.level().newest())),
                         env.store(),
                         () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))

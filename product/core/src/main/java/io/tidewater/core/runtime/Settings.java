@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What an operator may tune in the protocol. None of it affects safety.
  *
  * @param workers passes that may encode at once, in the whole cluster; 0 grows with the cluster
- * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
+ * @param shards how many shards a new cluster starts with; an existing cluster keeps its own. With 0 it has one for each node until it has grown
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
  * @param gather the time between a busy shard's log writes, unless a checkpoint or a read is waiting
  * @param quietGather the longest time between the writes of a shard that gets only a trickle of appends
@@ -56,11 +56,12 @@ public record Settings(
         Duration failureTimeout,
         boolean standby,
         @Nullable String zone) {
+    private static final int USUAL_NODES = 3;
     private static final int WORKERS_OF_THREE_NODES = 64;
 
     public Settings {
         require(workers >= 0, "workers must not be negative");
-        require(shards >= 1 && shards <= 1000, "shards must be from 1 to 1000");
+        require(shards >= 0 && shards <= 1000, "shards must be from 0 to 1000");
         require(shardsPerNode >= 0, "shards per node must not be negative");
         require(mergesPerVersion >= 1 && mergesPerVersion <= 100, "merges per version must be from 1 to 100");
         require(!rewriteWait.isNegative(), "the rewrite wait must not be negative");
@@ -115,6 +116,11 @@ public record Settings(
                 name);
     }
 
+    /** How many shards a new cluster starts with. */
+    public int firstShards() {
+        return shards > 0 ? shards : USUAL_NODES;
+    }
+
     /** How many passes may read and encode at once in a cluster of this many nodes. */
     public int workersAmong(int nodes) {
         return workers > 0 ? workers : WORKERS_OF_THREE_NODES * Math.max(nodes, 3) / 3;
@@ -137,7 +143,7 @@ public record Settings(
     /** Starts from the defaults. */
     public static final class Builder {
         private int workers;
-        private int shards = 12;
+        private int shards;
         private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(125);
         private Duration quietGather = Duration.ofMillis(750);

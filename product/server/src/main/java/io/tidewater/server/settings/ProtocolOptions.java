@@ -24,10 +24,10 @@ final class ProtocolOptions {
                     "How many passes may encode at once, in the whole cluster. On a node with fewer cores than its share, the cores and memory limit checkpoints instead. Give every node the same number. 0 means 64 for every three nodes, and at least 64."),
             tunable(
                     "shards",
-                    Kind.COUNT,
+                    Kind.COUNT_OR_ZERO,
                     Settings::shards,
                     Settings.Builder::shards,
-                    "Shards that a new cluster starts with: four for each of three nodes. An existing cluster keeps its own."),
+                    "Shards that a new cluster starts with. With 0 it starts with three, and keeps one for each node until it has grown. An existing cluster keeps its own."),
             tunable(
                     "shards-per-node",
                     Kind.COUNT_OR_ZERO,

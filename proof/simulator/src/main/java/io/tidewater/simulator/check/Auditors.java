@@ -45,7 +45,7 @@ public final class Auditors {
         this.world = world;
         objects = store.objects();
         ledger = new Ledger(world);
-        history = new TrueHistory(world, store.objects(), settings.shards());
+        history = new TrueHistory(world, store.objects(), settings.firstShards());
         archive = new Archive(new RetryingStore(store.direct(), new Host(world, "auditor")));
         durable = new StoreAuditor(store.objects(), history, archive, ledger);
         replies = new ReplyAuditor(world, store.objects(), history, archive, ledger);

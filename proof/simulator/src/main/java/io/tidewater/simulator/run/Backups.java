@@ -177,7 +177,7 @@ public final class Backups {
     }
 
     private ClusterSource clusterSource(ObjectStore store, Workshop shop) {
-        int roots = cluster.settings().shards();
+        int roots = cluster.settings().firstShards();
         var reader =
                 new ShardReader(store, shop, roots, new HighWaterMarks(store), (_, damage) -> Futures.failed(damage));
         return new ClusterSource(

@@ -137,7 +137,7 @@ class BurstTest {
 
     @Test
     void burstStaysWithinItsRequestBudgetWhileNodesAndTheStoreRefuseRequests() {
-        var story = new Story(Settings.builder(), 1);
+        var story = new Story(Settings.builder().shards(12), 1);
         List<TableName> tables = createWithRows(story, CHECKPOINTS);
         var requests = new AtomicInteger();
         story.cluster.network().observe(new Network.Observer() {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ColdRestartTest {
     @Test
     void eachNodeTakesBackItsOwnShardsAndNoneMovesAfterwards() {
-        try (var story = new Story(Settings.builder(), 32)) {
+        try (var story = new Story(Settings.builder().shards(12), 32)) {
             story.write(5);
             story.pass(5);
             List<Machine> before = owners(story);
@@ -34,7 +34,7 @@ class ColdRestartTest {
 
     @Test
     void theShardsOfANodeThatStaysDownAreTakenSoon() {
-        try (var story = new Story(Settings.builder(), 32)) {
+        try (var story = new Story(Settings.builder().shards(12), 32)) {
             story.pass(5);
             story.cluster.machines().forEach(Machine::kill);
             Machine absent = story.cluster.machines().getFirst();

@@ -31,7 +31,7 @@ class HandicapTest {
 
     @Test
     void aNodeWithASlowLinkGivesWayToAPeerWithAFastOne() {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             story.await(story.peersOf(story.owner()).getFirst().stop());
             story.pass(30);
             Machine slow = story.owner();
@@ -149,7 +149,7 @@ class HandicapTest {
 
     @Test
     void aStoreThatIsSlowForEveryNodeMovesNothing() {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             Client.Writer writer = story.open("steady");
             long takeovers = story.count(Counters.Count.TAKEOVERS);
             for (int round = 0; round < 30; round++) {
@@ -219,7 +219,7 @@ class HandicapTest {
 
     @Test
     void aNodeThatIsRefusedOneShardsLogGivesThatShardUp() {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             Client.Writer writer = story.open("job");
             String log = Keys.logOf(story.state().shard());
             story.when(

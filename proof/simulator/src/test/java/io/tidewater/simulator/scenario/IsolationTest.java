@@ -24,7 +24,7 @@ class IsolationTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void survivorsThatMissEachOthersPingsKeepTheirShardsWhileEitherIsSwamped(int swamped) {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             story.pass(10);
             story.cluster.machines().getFirst().kill();
             story.pass(1);
@@ -44,7 +44,7 @@ class IsolationTest {
 
     @Test
     void aCutBetweenSurvivorsThatBothLagIsActedOnOnceItHasLasted() {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             story.pass(10);
             story.cluster.machines().getFirst().kill();
             story.cluster.machines().stream().skip(1).forEach(survivor -> survivor.lagBy(Duration.ofSeconds(1)));
@@ -60,7 +60,7 @@ class IsolationTest {
 
     @Test
     void aCutThatComesWithADeathIsActedOnAsSoonAsAnyOther() {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             story.pass(10);
             story.cluster.machines().getFirst().kill();
             story.pass(1);
@@ -72,7 +72,7 @@ class IsolationTest {
 
     @Test
     void aNodeThatIsCutFromACalmClusterGivesWayAtOnce() {
-        try (var story = new Story(Settings.builder(), 1)) {
+        try (var story = new Story(Settings.builder().shards(12), 1)) {
             story.pass(10);
             cutOff(story, story.cluster.machines().getLast());
             story.pass(7);
@@ -196,7 +196,7 @@ class IsolationTest {
 
     @Test
     void aCutInALargerClusterThatLagsIsActedOn() {
-        var story = new Story(Settings.builder(), 1);
+        var story = new Story(Settings.builder().shards(12), 1);
         Machine cut = story.cluster.addMachine();
         story.pass(15);
         story.cluster.machines().forEach(machine -> machine.lagBy(Duration.ofSeconds(1)));

@@ -51,7 +51,7 @@ class LoadedPlacementTest {
     private Map<Machine, Double> loads = new LinkedHashMap<>();
 
     LoadedPlacementTest(long seed) {
-        story = new Story(Settings.builder(), 1, seed);
+        story = new Story(Settings.builder().shards(12), 1, seed);
         writers = story.cluster.network().seenFrom(new Host(story.world, "writers"), true);
         random = new SplittableRandom(seed);
         while (story.cluster.machines().size() < NODES) {

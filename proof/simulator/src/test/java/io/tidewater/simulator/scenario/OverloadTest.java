@@ -31,7 +31,7 @@ class OverloadTest {
 
     private static final int MOST_WAIT_SECONDS = 10;
 
-    private final Story story = new Story(Settings.builder(), 1, Long.getLong("seed", 1));
+    private final Story story = new Story(Settings.builder().shards(12), 1, Long.getLong("seed", 1));
     private final List<Job> jobs;
     private final Rule<?, ?> queue;
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();

@@ -22,7 +22,7 @@ class ProofByReadingTest {
     private static final Call.DescribeTable LOOK_UP = new Call.DescribeTable(ORDERS, true);
 
     @AutoClose
-    private final Story story = new Story(Story.hasty().retention(Duration.ofMinutes(10)), 1);
+    private final Story story = new Story(Story.hasty().retention(Duration.ofSeconds(100)), 1);
 
     @Test
     void lookUpsThatKeepComingCostNoWrite() {
@@ -43,13 +43,13 @@ class ProofByReadingTest {
     @Test
     void anIdleTablesReceiptStillHasNineTenthsOfItsTime() {
         for (int look = 0; look < 10; look++) {
-            story.pass(25);
+            story.pass(4);
             long asked = Host.FIRST_WALL_MILLIS + story.world.nowNanos() / 1_000_000;
 
             assertThat(story.await(story.client.router().call(LOOK_UP))
                             .receipt()
                             .readableUntilMillis())
-                    .isGreaterThan(asked + Duration.ofMinutes(9).minusSeconds(1).toMillis());
+                    .isGreaterThan(asked + 89_000);
         }
     }
 

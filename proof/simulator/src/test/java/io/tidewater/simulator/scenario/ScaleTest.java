@@ -27,7 +27,7 @@ class ScaleTest {
     private static final int S3_READS_A_SECOND = 5_500;
     private static final int S3_WRITES_A_SECOND = 3_500;
 
-    private final Story story = new Story(Settings.builder(), 32);
+    private final Story story = new Story(Settings.builder().shards(12), 32);
     private long pings;
     private long heartbeatReads;
     private long heartbeatWrites;

@@ -68,6 +68,11 @@ public final class Placement {
     /** One log carries about this load. */
     private static final long HOT_LOAD = 120_000_000;
 
+    /** For each node of a small cluster: about 150 appends a second, and so many tablets. */
+    private static final long SMALL_LOAD = 1_000_000;
+
+    private static final int FEW_TABLETS = 1000;
+
     /** Splits for load stop at this many times the usual number of shards, since each has its own bill. */
     private static final int MOST_SHARDS_FACTOR = 2;
 
@@ -192,7 +197,8 @@ public final class Placement {
             if (holders.size() == shards.size() && homeless.isEmpty()) {
                 noteTakeovers();
                 level();
-                split(settings.shardsPerNode());
+                boolean isSmall = settings.shards() == 0 && isSmall(holders);
+                split(Math.min(settings.shardsPerNode(), isSmall ? 1 : Integer.MAX_VALUE), !isSmall);
             }
         }
     }
@@ -344,8 +350,15 @@ public final class Placement {
                         shard -> Math.max(giver.levelWith(shard, -1), taker.levelWith(shard, 1))));
     }
 
+    /** Whether one survivor would not notice all of a dead node's load. More shards would then only add to the bill. */
+    private boolean isSmall(List<ClusterView.Holder> holders) {
+        long tablets =
+                holders.stream().mapToLong(holder -> holder.shard().tablets()).sum();
+        return allLoad < (double) SMALL_LOAD * seats.size() && tablets < (long) FEW_TABLETS * seats.size();
+    }
+
     /** The widest shards while there are too few for the nodes, and otherwise those too heavy or wide to place. */
-    private void split(int shardsPerNode) {
+    private void split(int shardsPerNode, boolean evensOut) {
         long open = seats.values().stream().filter(seat -> seat.open).count();
         long missing = open * shardsPerNode - shards.size();
         if (seats.values().stream()
@@ -359,7 +372,8 @@ public final class Placement {
                     .limit(Math.min(missing, 1 + shards.size() / 4))
                     .filter(shard -> !moves.containsKey(shard))
                     .forEach(splits::add);
-        } else if (!mostAreFull
+        } else if (evensOut
+                && !mostAreFull
                 && !mostAreFlooded()
                 && shards.size() < MOST_SHARDS_FACTOR * shardsPerNode * seats.size()) {
             Seat lowest = Collections.min(seats.values(), LOWEST_FIRST);

@@ -14,6 +14,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.loss.HighWaterMarks;
 import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.store.ObjectStore;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class TrashCollector {
     private static final int AT_ONCE = 100;
+    private static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
 
     /**
      * A listing starts where the last ended, to pass over a versioned bucket's delete markers. Now and then it starts at
@@ -70,13 +72,22 @@ public final class TrashCollector {
     }
 
     public void start() {
-        context.chores().repeat(context.settings().sweepInterval(), this::file);
+        Duration interval = interval();
+        context.chores().repeat(interval, this::file);
         if (shard.startsItsRoot()) {
-            context.chores().repeatInSteps(context.settings().sweepInterval(), this::emptyAllDue);
+            context.chores().repeatInSteps(interval, this::emptyAllDue);
         }
         if (shard.start() == 0) {
             context.chores().repeat(context.settings().retention(), this::fileOffline);
         }
+    }
+
+    /** A list takes half a dozen writes however short it is, and little is gained by rounds that come quicker than any wait ends. */
+    private Duration interval() {
+        Settings settings = context.settings();
+        Duration shortestWait =
+                Collections.min(List.of(settings.packRetention(), marginOf(settings.retention()), LONGEST_INTERVAL));
+        return Collections.max(List.of(settings.sweepInterval(), shortestWait));
     }
 
     /** Such a version quotes the bounds of rows that may be erased later. Its reader gets as long as a receipt's, counted from now. */

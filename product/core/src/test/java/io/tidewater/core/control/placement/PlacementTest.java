@@ -414,7 +414,7 @@ class PlacementTest {
         settle(false);
 
         var without = new ClusterView(map, statuses().subList(0, 2), List.of("n2"));
-        map = new Placement(without, known, Settings.defaults(), false, Set.of())
+        map = new Placement(without, known, Settings.builder().shards(12).build(), false, Set.of())
                 .toMap(statuses().getFirst());
 
         assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n2");
@@ -472,7 +472,7 @@ class PlacementTest {
     }
 
     private Placement placement(boolean atRest) {
-        return new Placement(view(), known, Settings.defaults(), atRest, overdue);
+        return new Placement(view(), known, Settings.builder().shards(12).build(), atRest, overdue);
     }
 
     private List<String> destinations() {
@@ -490,7 +490,7 @@ class PlacementTest {
         int changes = 0;
         for (int round = 0; round < 1_000; round++) {
             ClusterView before = view();
-            map = new Placement(before, known, Settings.defaults(), atRest, overdue)
+            map = new Placement(before, known, Settings.builder().shards(12).build(), atRest, overdue)
                     .toMap(before.live().getFirst());
             if (map.saysTheSameAs(before.map()) && map.shards().stream().allMatch(place -> place.movesFrom() == 0)) {
                 return changes;
