@@ -105,6 +105,21 @@ class LazyPublishingTest {
     }
 
     @Test
+    void mergesDoNotWaitOnceTheyFillTheirShareOfMemory() {
+        try (var tight = new Story(
+                Story.hasty().mergeBytes(1).mergeAge(Duration.ofDays(1000)).memoryBytes(32 * 1000), 1)) {
+            for (int merge = 0; merge < 12; merge++) {
+                tight.write(1);
+                tight.pass(5);
+
+                assertThat(tight.tablet(0).generations().merges()).hasSizeLessThan(4);
+            }
+            assertThat(tight.count(Count.PUBLISHES) - tight.count(Count.REWRITES))
+                    .isLessThan(6);
+        }
+    }
+
+    @Test
     void openingAStreamPublishesNothing() {
         merge(2);
         story.write(1);

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,6 +24,11 @@ final class BackgroundPublisher {
     /** A new owner of 2,500 tables has read their metadata in under a minute, at 100 requests a second. */
     private static final int WARMED_AT_ONCE = 100;
 
+    /** Merges that wait lie in the shard's memory and in each of its snapshots. They may take this fraction of the memory for rows. */
+    private static final int SHARE_OF_MEMORY = 32;
+
+    private static final int BYTES_BESIDE_DETAILS = 300;
+
     private final ShardContext context;
     private final BooleanSupplier catchingUp;
     private final MergePublisher publisher;
@@ -29,6 +36,8 @@ final class BackgroundPublisher {
     private final Agenda agenda;
     private final Periods merges;
     private final Periods versions;
+    private final Map<Tablet, Long> weights = new HashMap<>();
+    private long waitingBytes;
     private long lastRoundMillis;
 
     BackgroundPublisher(ShardContext context, MergePublisher publisher, BooleanSupplier catchingUp) {
@@ -56,10 +65,11 @@ final class BackgroundPublisher {
     private CompletableFuture<Void> round() {
         long now = context.env().loop().wallMillis();
         agenda.round(now, tablet -> {
+            weigh(tablet);
             if (!tablet.isHome() || tablet.generations().merges().isEmpty()) {
                 return Agenda.WHEN_CHANGED;
             }
-            if (isOld(tablet, now)) {
+            if (isOld(tablet, now) || waitingBytes > context.settings().memoryBytes() / SHARE_OF_MEMORY) {
                 publisher.publishAll(tablet);
             } else {
                 publisher.publishIfDue(tablet);
@@ -82,6 +92,17 @@ final class BackgroundPublisher {
         Long lastWrite = home.lastWriteMillis();
         return versions.differ(home, lastRoundMillis, now)
                 || (lastWrite != null && versions.differ(home, lastWrite, now));
+    }
+
+    private void weigh(Tablet tablet) {
+        long bytes = tablet.isRemoved()
+                ? 0
+                : tablet.generations().merges().stream()
+                        .flatMap(merge -> merge.files().stream())
+                        .mapToLong(file -> BYTES_BESIDE_DETAILS + file.details().length)
+                        .sum();
+        Long before = bytes == 0 ? weights.remove(tablet) : weights.put(tablet, bytes);
+        waitingBytes += bytes - (before == null ? 0 : before);
     }
 
     private void warm() {

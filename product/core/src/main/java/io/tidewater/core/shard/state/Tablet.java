@@ -164,7 +164,7 @@ public final class Tablet {
                 staged.batches(),
                 staged.committed(),
                 generations.retiredThrough(),
-                generations.merges().stream().map(SavedMerge::of).toList(),
+                SavedMerge.ofAll(generations.merges()),
                 unmerged.stream().map(SavedGeneration::of).toList(),
                 generations.open(),
                 cuts.entries(),
