@@ -67,3 +67,17 @@ groups:
         expr: sum(increase(tidewater_claims_lost_total[30m])) > 20 or sum(increase(tidewater_sheds_total[30m])) > 4
         labels: {severity: ticket}
         annotations: {summary: "Live nodes keep losing shards, or handing them over under load. Look for long pauses, short CPU or a bad network."}
+
+  # These need the metrics of `tidewater backup --follow --metrics HOST:PORT`. Leave the group out if you run none.
+  - name: tidewater-backup
+    rules:
+      - alert: TidewaterBackupBehind
+        expr: min(tidewater_backup_lag_seconds) > 60 or absent(tidewater_backup_lag_seconds)
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Losing the region would lose over a minute of rows. See the log of `tidewater backup --follow`."}
+
+      - alert: TidewaterBackupRunsFailing
+        expr: tidewater_backup_failing_runs > 2
+        labels: {severity: ticket}
+        annotations: {summary: "The backup keeps up, but deletes nothing and gains no run to go back to. Its log gives the cause."}

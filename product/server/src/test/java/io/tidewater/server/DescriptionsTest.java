@@ -145,7 +145,10 @@ class DescriptionsTest {
 
     @Test
     void alertsAndDocsNameOnlyMetricsThatExist() throws IOException {
-        String text = Files.readString(REPOSITORY.resolve("packaging/alerts.yml"))
+        // The second group is of `backup --follow`, whose own test looks for its metrics.
+        String text = new YAMLMapper()
+                        .readTree(REPOSITORY.resolve("packaging/alerts.yml").toFile())
+                        .at("/groups/0")
                 + Files.readString(REPOSITORY.resolve("docs/monitoring.md"));
         List<String> named = Pattern.compile("tidewater_\\w+")
                 .matcher(text)

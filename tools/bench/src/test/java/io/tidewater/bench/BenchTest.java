@@ -39,6 +39,24 @@ class BenchTest {
     Path dir;
 
     @Test
+    void rowsCrossBetweenZonesAndArePriced() throws IOException {
+        Path workload = write(
+                "'duration_s': 6, 'nodes': 2, 'rows_per_s': 2000",
+                Workloads.EVERY_COLUMN + ", 'jobs': {'count': 4, 'flush_ms': 200}");
+
+        Report report = Bench.run(
+                BenchOptions.builder(workload)
+                        .deployment(new Deployment(true, null, 1, null, 2))
+                        .nodeCores(0)
+                        .build(),
+                _ -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.crossZone().nodeBytes()).isPositive();
+        assertThat(report.trafficDollarsPerHour()).isNotNull();
+    }
+
+    @Test
     void everyColumnTypeSurvivesEveryKindOfFault() throws IOException {
         Path workload = write(CLIENTS + """
                 , 'duration_s': 6, 'nodes': 2, 'rows_per_s': 200, 'faults': [

@@ -1,18 +1,27 @@
 package io.tidewater.cli.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidewater.api.text.Words;
+import io.tidewater.api.time.Futures;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.StoreFlags;
+import io.tidewater.cli.command.Unfinished;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
 import io.tidewater.repair.backup.Backup;
+import io.tidewater.repair.backup.Follower;
+import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.restore.Sources;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.cloud.CloudStore;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,6 +75,27 @@ public final class BackupCommand extends Action {
                     "How long it keeps a run, with any rows deleted since, after the next has replaced it. Default: as for --keep-dropped.")
     private @Nullable Duration keepRuns;
 
+    @Option(names = "--follow", description = "Go on, and keep the backup within a minute of the cluster.")
+    private boolean follows;
+
+    @Option(
+            names = "--every",
+            paramLabel = "TIME",
+            description = "With --follow: how often to copy what has changed. Default: 15s.")
+    private @Nullable Duration every;
+
+    @Option(
+            names = "--run-every",
+            paramLabel = "TIME",
+            description = "With --follow: the least time between the runs that it makes. Default: 1h.")
+    private @Nullable Duration runEvery;
+
+    @Option(
+            names = "--metrics",
+            paramLabel = "HOST:PORT",
+            description = "With --follow: serve /metrics there, with the lag.")
+    private @Nullable String metrics;
+
     /**
      * What a run has left in the backup.
      *
@@ -87,20 +117,29 @@ public final class BackupCommand extends Action {
         if (to.contains(",")) {
             throw badUsage("--to takes one prefix, however many buckets the cluster has");
         }
+        if (!follows && (every != null || runEvery != null || metrics != null)) {
+            throw badUsage("--every, --run-every and --metrics need --follow");
+        }
+        var pace = new Follower.Pace(
+                requireNonNullElse(every, Duration.ofSeconds(15)), requireNonNullElse(runEvery, Duration.ofHours(1)));
+        if (pace.rounds().toMillis() < 100
+                || pace.rounds().toDays() > 0
+                || pace.runs().compareTo(Duration.ofDays(1)) > 0) {
+            throw badUsage("--every must be from 100ms to under a day, and --run-every at most 1d");
+        }
+        InetSocketAddress metricsAt = metrics == null ? null : addressIn(metrics);
+        var policy = new Backup.Policy(trustsCopies, keepDropped, requireNonNullElse(keepRuns, keepDropped));
         return store.read(terminal, cluster -> {
             try (CloudStore s3 = CloudStore.openAs(
                             profile, to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
                     var job = new Job(terminal)) {
                 ObjectStore backup = job.reach(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);
-                Runs.Run run = job.await(
-                        shop,
-                        Backup.run(
-                                Sources.wholeCluster(cluster, shop),
-                                cluster,
-                                backup,
-                                new Backup.Policy(trustsCopies, keepDropped, keepRuns != null ? keepRuns : keepDropped),
-                                shop));
+                if (follows) {
+                    return follow(terminal, cluster, backup, policy, pace, metricsAt, shop);
+                }
+                Runs.Run run =
+                        job.await(shop, Backup.run(Sources.wholeCluster(cluster, shop), cluster, backup, policy, shop));
                 var report = new Report(
                         backup.locationOf(""),
                         run.number(),
@@ -129,5 +168,34 @@ public final class BackupCommand extends Action {
                                         job.written(shop)));
             }
         });
+    }
+
+    private InetSocketAddress addressIn(String text) {
+        Matcher parts = Pattern.compile("(.+):(\\d{1,5})").matcher(text);
+        if (!parts.matches() || Integer.parseInt(parts.group(2)) > 65_535) {
+            throw badUsage("--metrics takes an address such as 127.0.0.1:7401");
+        }
+        return new InetSocketAddress(parts.group(1), Integer.parseInt(parts.group(2)));
+    }
+
+    private Exit follow(
+            Terminal terminal,
+            ObjectStore cluster,
+            ObjectStore backup,
+            Backup.Policy policy,
+            Follower.Pace pace,
+            @Nullable InetSocketAddress metricsAt,
+            Workshop shop) {
+        try (var watch = new FollowerWatch(terminal, shop, (step, line) -> report(terminal, step, line))) {
+            if (metricsAt != null) {
+                watch.serveMetrics(metricsAt);
+            }
+            ClusterSource source = Sources.wholeCluster(cluster, shop);
+            Futures.await(
+                    new Follower(source, cluster, backup, policy, pace, shop::another, shop.loop(), watch).follow());
+            throw new IllegalStateException("a follower ends only by failing");
+        } catch (Runs.Superseded rival) {
+            throw new Unfinished(String.valueOf(rival.getMessage()));
+        }
     }
 }

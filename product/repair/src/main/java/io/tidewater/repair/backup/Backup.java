@@ -3,6 +3,7 @@ package io.tidewater.repair.backup;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.text.Words;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Identity;
@@ -16,7 +17,6 @@ import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.format.record.SavedNamespace;
-import io.tidewater.lake.object.LakeStore;
 import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Cursors;
 import io.tidewater.repair.copy.Reservation;
@@ -30,19 +30,17 @@ import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run that brings a backup up to date. It copies what is new, writes an index of its own, and only then makes that
@@ -52,8 +50,6 @@ public final class Backup implements Source.Sink {
     static final String RUNS = "runs/";
     static final String RESERVATION =
             "holds a backup, on which no node can start. `tidewater restore` makes a new cluster from it";
-
-    private static final int TABLES_IN_A_PART = 1000;
 
     private static final int KEYS_SEARCHED = 10;
 
@@ -86,11 +82,27 @@ public final class Backup implements Source.Sink {
      */
     public record Policy(boolean trustsCopies, Duration keepDropped, Duration keepRuns) {}
 
+    /** The backup's store has lost copies that a follower had made. */
+    static final class Incomplete extends TidewaterException {
+        private static final long serialVersionUID = 1;
+
+        final transient Set<Copy> missing;
+
+        Incomplete(Set<Copy> missing, ObjectStore backup) {
+            super(
+                    ErrorCode.CORRUPT,
+                    backup.locationOf("") + " has lost " + Words.counted(missing.size(), "object")
+                            + ", which will be copied again");
+            this.missing = missing;
+        }
+    }
+
     private Backup(ObjectStore backup, Workshop shop, Stock stock, Runs.Run run, Policy policy) {
         this.backup = backup;
         this.shop = shop;
         this.stock = stock;
-        this.copier = new Copier(backup, shop, stock, policy.trustsCopies);
+        this.copier =
+                new Copier(shop, stock, policy.trustsCopies ? Copier.Trust.ALL_BUT_SHARED_PACKS : Copier.Trust.NONE);
         this.keepDropped = policy.keepDropped;
         this.keepRuns = policy.keepRuns;
         this.run = run.number();
@@ -126,7 +138,7 @@ public final class Backup implements Source.Sink {
                 }));
     }
 
-    private static CompletableFuture<Void> reserve(ObjectStore backup, Provenance source) {
+    static CompletableFuture<Void> reserve(ObjectStore backup, Provenance source) {
         String url = backup.locationOf("");
         source.overlap(url).ifPresent(own -> {
             throw refusal(url + " overlaps " + own + ", which is or was the cluster's. Give the backup another prefix");
@@ -158,7 +170,7 @@ public final class Backup implements Source.Sink {
                         .orElseGet(() -> Futures.completed(false)));
     }
 
-    private static CompletableFuture<Runs.Run> begin(Runs runs, RunEntry entry, ObjectStore backup) {
+    static CompletableFuture<Runs.Run> begin(Runs runs, RunEntry entry, ObjectStore backup) {
         return runs.last()
                 .thenCompose(last -> last.isPresent() ? Futures.completed(last) : lastIfIndexed(runs, backup))
                 .thenCompose(last -> {
@@ -206,24 +218,59 @@ public final class Backup implements Source.Sink {
         CompletableFuture<?> swept = stock.sweep(cluster).exceptionally(_ -> null);
         // A bucket that was wound back whole shows no sign of it, and the last backup may have the only copy of its
         // rows.
-        return Index.lastFinished(backup, runs)
-                .thenCompose(last -> {
-                    last.ifPresent(
-                            earlier -> source.requirePassed(earlier.result().logEnds()));
-                    return source.copyTo(this)
-                            .thenCompose(_ -> source.catchUpWithJobs(cursors, this::supersede, this))
-                            .thenCompose(_ -> namespaces.isEmpty()
-                                    ? Futures.done()
-                                    : store(
-                                            parts.getAndIncrement(),
-                                            new IndexPart(
-                                                    List.of(),
-                                                    List.of(),
-                                                    SavedNamespace.newestOf(namespaces.stream()))))
-                            .thenApply(_ -> last);
-                })
+        CompletableFuture<RunResult> concluded = Index.lastFinished(backup, runs)
+                .thenCompose(last -> Changes.newestLogEnds(backup, last, shop)
+                        .thenAccept(source::requirePassed)
+                        .thenCompose(_ -> source.copyTo(this))
+                        .thenCompose(_ -> source.catchUpWithJobs(cursors, this::supersede, this))
+                        .thenCompose(_ -> storeNamespaces())
+                        .thenApply(_ -> last))
                 .whenComplete((_, _) -> stock.close())
-                .thenCompose(last -> swept.thenCompose(_ -> conclude(source, last)))
+                .thenCompose(last -> swept.thenCompose(_ -> conclude(source, last, null)));
+        return finish(runs, begun, concluded);
+    }
+
+    /**
+     * Makes a run of what a follower has copied, and reads nothing of the cluster for it. Packs stay whole, since later changes name them.
+     * Fails as {@link Incomplete} if the backup's store has lost any of it.
+     */
+    static CompletableFuture<Runs.Run> record(
+            Contents.Frozen held,
+            Runs.Run begun,
+            ClusterSource source,
+            ObjectStore backup,
+            Policy policy,
+            Workshop shop) {
+        var runs = new Runs(backup, RUNS);
+        return Stock.take(backup, shop, runs, begun).thenCompose(stock -> {
+            var run = new Backup(backup, shop, stock, begun, policy);
+            Set<Copy> missing =
+                    held.live().copies().filter(copy -> !stock.isListed(copy)).collect(Collectors.toSet());
+            if (!missing.isEmpty()) {
+                throw new Incomplete(missing, backup);
+            }
+            run.keep(held.live().namespaces());
+            return run.finish(
+                    runs,
+                    begun,
+                    shop.batches()
+                            .each(Index.inParts(held.live()), part -> run.index(part, false))
+                            .thenCompose(_ -> run.storeNamespaces())
+                            .thenCompose(_ -> Index.lastFinished(backup, runs))
+                            .thenCompose(last -> run.conclude(source, last, held)));
+        });
+    }
+
+    private CompletableFuture<Void> storeNamespaces() {
+        return namespaces.isEmpty()
+                ? Futures.done()
+                : store(
+                        parts.getAndIncrement(),
+                        new IndexPart(List.of(), List.of(), SavedNamespace.newestOf(namespaces.stream())));
+    }
+
+    private CompletableFuture<Runs.Run> finish(Runs runs, Runs.Run begun, CompletableFuture<RunResult> concluded) {
+        return concluded
                 // A later run that has finished has deleted the last index, and this run's copies.
                 .exceptionallyCompose(failure -> runs.hasEntryAfter(run)
                         .thenCompose(followed -> Futures.failed(followed ? runs.superseded() : failure)))
@@ -240,11 +287,18 @@ public final class Backup implements Source.Sink {
         }
     }
 
-    private CompletableFuture<RunResult> conclude(ClusterSource source, Optional<Runs.Run> last) {
+    private CompletableFuture<RunResult> conclude(
+            ClusterSource source, Optional<Runs.Run> last, Contents.@Nullable Frozen followed) {
         int liveParts = parts.get();
         stock.offerCopiesOfDroppedTables();
         Set<String> kept = ConcurrentHashMap.newKeySet();
         entries.values().forEach(entry -> kept.add(entry.id));
+        List<Contents.Dropped> lately = followed == null || keepDropped.isZero()
+                ? List.of()
+                : followed.droppedSince(Changes.placeOf(last.orElseThrow()));
+        lately.forEach(dropped -> dropped.part()
+                .tables()
+                .forEach(table -> kept.add(table.definition().id())));
         Set<String> live = Set.copyOf(kept);
         // In the order of their drops, the last first, which no clock can confuse.
         var former = new LinkedHashSet<Integer>();
@@ -258,7 +312,12 @@ public final class Backup implements Source.Sink {
             earlier.result().droppedParts().forEach(dropped -> former.add(dropped.part()));
         });
         return shop.batches()
-                .each(List.copyOf(former), part -> keepDropped(last.orElseThrow(), part, live, kept))
+                .each(lately, this::keepDropped)
+                .thenCompose(newer -> shop.batches()
+                        .each(List.copyOf(former), part -> keepDropped(last.orElseThrow(), part, live, kept))
+                        .thenApply(older -> Stream.concat(
+                                        newer.stream(), older.stream().flatMap(Optional::stream))
+                                .toList()))
                 .thenCompose(dropped -> requireNoRestoreNeeds(
                                 stock.formerTablesBut(kept).keySet(), source)
                         .thenApply(_ -> new RunResult(
@@ -266,12 +325,24 @@ public final class Backup implements Source.Sink {
                                 entries.values().stream().mapToLong(Entry::rows).sum(),
                                 liveParts,
                                 List.of(),
-                                source.logEnds(),
+                                followed == null ? source.logEnds() : followed.logEnds(),
                                 List.of(),
                                 superseded,
-                                dropped.stream().flatMap(Optional::stream).toList(),
+                                dropped,
                                 last.map(replaced -> KeptRuns.stillKept(replaced, began, keepRuns))
-                                        .orElse(null))));
+                                        .orElse(null),
+                                followed == null ? null : followed.through())));
+    }
+
+    /** Keeps tables that a follower has seen dropped, as they last were. */
+    private CompletableFuture<RunResult.DroppedPart> keepDropped(Contents.Dropped tables) {
+        var dates = new RunResult.DroppedPart(parts.getAndIncrement(), tables.asOfMillis(), began.latestMillis());
+        return SharedPacks.withoutOthersRows(tables.part(), backup, stock, shop)
+                .exceptionally(failure -> {
+                    throw lossOfDropped(Unreadable.from(failure).key(), "holds rows of dropped tables");
+                })
+                .thenCompose(own -> store(dates.part(), own))
+                .thenApply(_ -> dates);
     }
 
     private void requireNotes(Runs.Run last) {
@@ -341,16 +412,16 @@ public final class Backup implements Source.Sink {
     /** Copies dropped tables as it would live ones, but from the backup itself, so it fails where it would replace a copy. */
     private CompletableFuture<IndexPart> check(IndexPart dropped) {
         var batch = new BackupSource.Part(backup, dropped);
-        Map<String, CompletableFuture<Copy>> packs = copyPacks(batch);
+        Map<String, CompletableFuture<Copy>> packs = copier.copyPacks(batch);
         return shop.tables()
                 .each(
                         batch.tables(),
-                        table -> copyTable(table, batch, packs).exceptionally(failure -> {
+                        table -> copier.copyTable(table, batch, packs).exceptionally(failure -> {
                             throw lossOfDropped(
                                     batch.copyOf(Unreadable.from(failure).key()).key(),
                                     "belongs to the dropped table " + table.name());
                         }))
-                .thenApply(tables -> partOf(tables, packs));
+                .thenApply(tables -> Copier.partOf(tables, packs));
     }
 
     /** A dropped table that is on its way back would go from the backup before its rows are in the cluster. */
@@ -386,77 +457,20 @@ public final class Backup implements Source.Sink {
 
     @Override
     public void lose(Loss loss) {
-        throw damage(loss.what());
+        throw copier.damage(loss.what());
     }
 
-    /** Packs are asked for first, since a merged one is kept for only a minute. */
     @Override
     public CompletableFuture<Void> copy(Source.Batch batch) {
-        for (TableImage table : batch.tables()) {
-            if (!table.flaws().isEmpty()) {
-                throw damage("in " + table.name() + ", " + table.flaws().getFirst());
-            }
-        }
-        Map<String, CompletableFuture<Copy>> packs = copyPacks(batch);
-        return shop.tables()
-                .each(batch.tables(), table -> copyUnlessReplaced(table, batch, packs))
-                .thenCompose(copied -> Futures.all(copied.stream()
-                        .flatMap(Optional::stream)
-                        .gather(Gatherers.windowFixed(TABLES_IN_A_PART))
-                        .map(some -> index(some, packs))
-                        .toList()))
-                // None may still be on its way when the run takes stock of what to delete.
-                .thenCompose(_ -> Futures.allOf(packs.values().toArray(CompletableFuture[]::new))
-                        .exceptionally(_ -> null));
+        return copier.copyAll(batch)
+                .thenCompose(all -> Futures.allOf(Index.inParts(all).stream()
+                        .map(part -> index(part, true))
+                        .toArray(CompletableFuture[]::new)));
     }
 
-    private Map<String, CompletableFuture<Copy>> copyPacks(Source.Batch batch) {
-        var inUse = new LinkedHashMap<String, Long>();
-        for (TableImage table : batch.tables()) {
-            table.ranges().forEach(range -> inUse.merge(range.key(), (long) range.length(), Long::sum));
-        }
-        var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
-        inUse.forEach((key, bytes) -> packs.put(key, copier.copyPack(key, bytes, batch)));
-        return packs;
-    }
-
-    private CompletableFuture<Optional<IndexPart.IndexedTable>> copyUnlessReplaced(
-            TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
-        return copyTable(table, batch, packs)
-                .thenApply(entry -> {
-                    shop.countTable();
-                    return Optional.of(entry);
-                })
-                .exceptionally(failure -> {
-                    Unreadable object = Unreadable.from(failure);
-                    if (batch.isLost(table.name(), object.key())) {
-                        throw damage("in " + table.name() + ", " + object.getMessage());
-                    }
-                    return Optional.empty();
-                });
-    }
-
-    private CompletableFuture<IndexPart.IndexedTable> copyTable(
-            TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
-        CompletableFuture<Stock.Base> base = copier.copyBase(table, batch);
-        CompletableFuture<List<Copy>> merged =
-                LakeStore.inTurns(table.mergedFiles(), file -> copier.copyFile(file.key(), file.sizeBytes(), batch));
-        CompletableFuture<?> packed = Futures.all(table.ranges().stream()
-                .map(range -> Objects.requireNonNull(packs.get(range.key())))
-                .toList());
-        CompletableFuture<List<List<Copy>>> staged =
-                LakeStore.inTurns(table.staged(), each -> copier.copyStaged(each, batch));
-        return Futures.allOf(base, merged, packed, staged).thenApply(_ -> {
-            var files = new ArrayList<>(merged.join());
-            staged.join().forEach(files::addAll);
-            return Index.entryOf(table, base.join(), files);
-        });
-    }
-
-    private CompletableFuture<Void> index(
-            List<IndexPart.IndexedTable> some, Map<String, CompletableFuture<Copy>> packs) {
+    private CompletableFuture<Void> index(IndexPart some, boolean cutsPacks) {
         int part = parts.getAndIncrement();
-        for (IndexPart.IndexedTable table : some) {
+        for (IndexPart.IndexedTable table : some.tables()) {
             TableImage image = Index.imageOf(table);
             cursors.addAsRestored(image);
             entries.put(
@@ -467,17 +481,9 @@ public final class Backup implements Source.Sink {
                             table.baseRows() + image.rowsOutsideBase(),
                             part));
         }
-        return SharedPacks.withoutOthersRows(partOf(some, packs), backup, stock, shop)
-                .thenCompose(own -> store(part, own));
-    }
-
-    private static IndexPart partOf(List<IndexPart.IndexedTable> tables, Map<String, CompletableFuture<Copy>> packs) {
-        return new IndexPart(
-                tables,
-                Index.packsOf(tables).stream()
-                        .map(key -> Objects.requireNonNull(packs.get(key)).join())
-                        .toList(),
-                List.of());
+        return cutsPacks
+                ? SharedPacks.withoutOthersRows(some, backup, stock, shop).thenCompose(own -> store(part, own))
+                : store(part, some);
     }
 
     private CompletableFuture<Void> store(int number, IndexPart part) {
@@ -485,13 +491,6 @@ public final class Backup implements Source.Sink {
         String key = IndexPart.keyOf(run, number);
         return Futures.supplyAsync(() -> Envelope.BACKUP.write(part, Levels.NEWEST), shop.background())
                 .thenCompose(bytes -> shop.upload(backup, key, bytes));
-    }
-
-    private TidewaterException damage(String what) {
-        var damage = new TidewaterException(
-                ErrorCode.CORRUPT, "the cluster is damaged, so the last backup stays as it was: " + what);
-        shop.stop(damage);
-        return damage;
     }
 
     private static TidewaterException refusal(String message) {

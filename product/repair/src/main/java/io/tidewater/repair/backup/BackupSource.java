@@ -24,8 +24,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The tables of one finished run of a backup: the last, unless another is {@linkplain #chosen chosen}. */
+/** The tables of a backup's last finished run with a follower's changes after it, or those of a run that is {@linkplain #chosen chosen}. */
 public final class BackupSource implements Source {
     private final ObjectStore backup;
     private final Workshop shop;
@@ -35,7 +37,14 @@ public final class BackupSource implements Source {
     /** Whether the user asked for just this run, so that no later one may stand in for it. */
     private final boolean isChosen;
 
-    private BackupSource(ObjectStore backup, Workshop shop, Runs runs, Runs.Run run, boolean isChosen) {
+    /** Present if the run has changes after it. */
+    private final @Nullable Followed followed;
+
+    private record Followed(Contents.Frozen contents, long asOfMillis, List<String> losses) {}
+
+    private BackupSource(
+            ObjectStore backup, Workshop shop, Runs runs, Runs.Run run, boolean isChosen, @Nullable Followed followed) {
+        this.followed = followed;
         this.backup = backup;
         this.shop = shop;
         this.runs = runs;
@@ -54,15 +63,30 @@ public final class BackupSource implements Source {
     private static CompletableFuture<Source> latest(ObjectStore backup, Workshop shop) {
         var runs = new Runs(backup, Backup.RUNS);
         return Index.lastFinished(backup, runs)
-                .thenApply(last -> new BackupSource(
+                .thenCompose(last -> withChanges(
                         backup,
                         shop,
                         runs,
                         last.orElseThrow(() -> new TidewaterException(
                                 ErrorCode.BAD_REQUEST,
                                 "no backup to " + backup.locationOf("")
-                                        + " has finished yet. Run `tidewater backup` again, and let it end")),
-                        false));
+                                        + " has finished yet. Run `tidewater backup` again, and let it end"))));
+    }
+
+    /** A later run deletes the changes that it includes, so what is read counts only if none has finished meanwhile. */
+    private static CompletableFuture<Source> withChanges(ObjectStore backup, Workshop shop, Runs runs, Runs.Run run) {
+        return Changes.newest(backup, run)
+                .thenCompose(newest -> newest.equals(Changes.placeOf(run))
+                        ? Futures.completed(Optional.<Followed>empty())
+                        : Contents.load(backup, run, newest, shop)
+                                .thenApply(held ->
+                                        Optional.of(new Followed(held.freeze(), held.asOfMillis(), held.losses()))))
+                .thenCompose(followed -> runs.lastFinished()
+                        .thenCompose(now -> now.filter(later -> later.number() > run.number())
+                                        .isPresent()
+                                ? latest(backup, shop)
+                                : Futures.completed(
+                                        new BackupSource(backup, shop, runs, run, false, followed.orElse(null)))));
     }
 
     /** The runs that can be restored, newest first. */
@@ -72,7 +96,7 @@ public final class BackupSource implements Source {
 
     /** The tables of the kept run with this number. */
     public BackupSource chosen(long number) {
-        return new BackupSource(backup, shop, runs, keptBy(run, number), true);
+        return new BackupSource(backup, shop, runs, keptBy(run, number), true, null);
     }
 
     private Runs.Run keptBy(Runs.Run last, long number) {
@@ -87,7 +111,7 @@ public final class BackupSource implements Source {
 
     @Override
     public Provenance provenance() {
-        return run.entry().source();
+        return followed == null ? run.entry().source() : run.entry().source().asOf(followed.asOfMillis);
     }
 
     @Override
@@ -98,18 +122,26 @@ public final class BackupSource implements Source {
     /** A run that finishes meanwhile may delete what only this one needed. That fails the restore of a chosen run. */
     @Override
     public CompletableFuture<Optional<Source>> successor() {
-        return Index.lastFinished(backup, runs).thenApply(last -> {
+        return Index.lastFinished(backup, runs).thenCompose(last -> {
             if (isChosen) {
                 last.ifPresent(newest -> keptBy(newest, run.number()));
-                return Optional.empty();
+                return Futures.completed(Optional.empty());
             }
             return last.filter(newest -> newest.number() > run.number())
-                    .map(newest -> new BackupSource(backup, shop, runs, newest, false));
+                    .map(newest -> withChanges(backup, shop, runs, newest).thenApply(Optional::of))
+                    .orElseGet(() -> Futures.completed(Optional.empty()));
         });
     }
 
     @Override
     public CompletableFuture<Void> copyTo(Sink sink) {
+        if (followed != null) {
+            followed.losses.forEach(what -> sink.lose(new Loss(List.of(), what)));
+            sink.keep(followed.contents.live().namespaces());
+            return shop.batches()
+                    .each(Index.inParts(followed.contents.live()), part -> sink.copy(new Part(backup, part)))
+                    .thenRun(() -> {});
+        }
         return shop.batches()
                 .each(IntStream.range(0, run.result().parts()).boxed().toList(), part -> copyPart(part, sink))
                 .thenRun(() -> {});
@@ -123,17 +155,8 @@ public final class BackupSource implements Source {
                         .each(
                                 run.result().droppedParts(),
                                 dates -> Index.read(backup, run, dates.part(), shop)
-                                        .thenApply(part -> new Dropped(
-                                                this,
-                                                provenance().asOf(dates.asOfMillis()),
-                                                new Part(
-                                                        backup,
-                                                        Index.only(
-                                                                part,
-                                                                table -> table.definition()
-                                                                        .name()
-                                                                        .equals(name)))))))
-                .thenApply(all -> all.stream()
+                                        .thenApply(part -> droppedIn(part, dates.asOfMillis(), name))))
+                .thenApply(all -> Stream.concat(latelyDropped(name), all.stream())
                         .filter(each -> !each.table.tables().isEmpty())
                         .skip(nth - 1L)
                         .findFirst()
@@ -141,6 +164,21 @@ public final class BackupSource implements Source {
                 .exceptionallyCompose(failure -> successor()
                         .thenCompose(later -> later.map(source -> source.dropped(name, nth))
                                 .orElseGet(() -> Futures.failed(failure))));
+    }
+
+    private Stream<Dropped> latelyDropped(TableName name) {
+        return Stream.ofNullable(followed)
+                .flatMap(changes -> changes.contents.droppedSince(Changes.placeOf(run)).stream())
+                .map(dropped -> droppedIn(dropped.part(), dropped.asOfMillis(), name));
+    }
+
+    private Dropped droppedIn(IndexPart part, long asOfMillis, TableName name) {
+        return new Dropped(
+                this,
+                provenance().asOf(asOfMillis),
+                new Part(
+                        backup,
+                        Index.only(part, table -> table.definition().name().equals(name))));
     }
 
     private void requireNotes() {
@@ -176,14 +214,15 @@ public final class BackupSource implements Source {
                         sink.keep(part.namespaces());
                         return sink.copy(new Part(backup, part));
                     }
-                    sink.lose(new Loss(
-                            List.of(),
-                            "some of the backup's " + Words.counted(run.result().tables(), "table")
-                                    + " are left out, since "
-                                    + Unreadable.from(failure).getMessage()));
+                    sink.lose(new Loss(List.of(), lossOfPart(run, failure)));
                     return Futures.done();
                 })
                 .thenCompose(copied -> copied);
+    }
+
+    static String lossOfPart(Runs.Run run, Throwable failure) {
+        return "some of the backup's " + Words.counted(run.result().tables(), "table") + " are left out, since "
+                + Unreadable.from(failure).getMessage();
     }
 
     /** The tables of one part of an index, read from the copies that it names. */

@@ -1,7 +1,10 @@
 package io.tidewater.repair.backup;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Copy;
+import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.pack.CheckedRange;
@@ -11,8 +14,11 @@ import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.TableImage;
 import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
-import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,25 +37,100 @@ final class Copier {
 
     private record Held(Copy copy, byte[] bytes) {}
 
-    private final ObjectStore backup;
     private final Workshop shop;
-    private final Stock stock;
-    private final boolean trustsCopies;
+    private final Shelf shelf;
+    private final Trust trust;
     private final Set<Copy> sound = ConcurrentHashMap.newKeySet();
 
-    Copier(ObjectStore backup, Workshop shop, Stock stock, boolean trustsCopies) {
-        this.backup = backup;
-        this.shop = shop;
-        this.stock = stock;
-        this.trustsCopies = trustsCopies;
+    /** Which copies are used again without being read. */
+    enum Trust {
+        NONE,
+        /** A pack that is only partly in use will be read anyway, to be cut. */
+        ALL_BUT_SHARED_PACKS,
+        ALL
     }
 
-    /** A pack that is only partly in use will be read to be cut, so its copy is never trusted. */
-    CompletableFuture<Copy> copyPack(String key, long bytesInUse, Source.Batch batch) {
+    Copier(Workshop shop, Shelf shelf, Trust trust) {
+        this.shop = shop;
+        this.shelf = shelf;
+        this.trust = trust;
+    }
+
+    /** Gives the batch's tables, but for those that will come again. Packs are asked for first, since a merged one is kept for only a minute. */
+    CompletableFuture<IndexPart> copyAll(Source.Batch batch) {
+        for (TableImage table : batch.tables()) {
+            if (!table.flaws().isEmpty()) {
+                throw damage("in " + table.name() + ", " + table.flaws().getFirst());
+            }
+        }
+        Map<String, CompletableFuture<Copy>> packs = copyPacks(batch);
+        return shop.tables()
+                .each(batch.tables(), table -> copyUnlessReplaced(table, batch, packs))
+                // None may still be on its way when the run takes stock of what to delete.
+                .thenCompose(copied -> Futures.allOf(packs.values().toArray(CompletableFuture[]::new))
+                        .handle((_, _) ->
+                                partOf(copied.stream().flatMap(Optional::stream).toList(), packs)));
+    }
+
+    static IndexPart partOf(List<IndexPart.IndexedTable> tables, Map<String, CompletableFuture<Copy>> packs) {
+        return Index.partOf(
+                tables, key -> Objects.requireNonNull(packs.get(key)).join());
+    }
+
+    Map<String, CompletableFuture<Copy>> copyPacks(Source.Batch batch) {
+        var inUse = new LinkedHashMap<String, Long>();
+        for (TableImage table : batch.tables()) {
+            table.ranges().forEach(range -> inUse.merge(range.key(), (long) range.length(), Long::sum));
+        }
+        var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
+        inUse.forEach((key, bytes) -> packs.put(key, copyPack(key, bytes, batch)));
+        return packs;
+    }
+
+    private CompletableFuture<Optional<IndexPart.IndexedTable>> copyUnlessReplaced(
+            TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
+        return copyTable(table, batch, packs)
+                .thenApply(entry -> {
+                    shop.countTable();
+                    return Optional.of(entry);
+                })
+                .exceptionally(failure -> {
+                    Unreadable object = Unreadable.from(failure);
+                    if (batch.isLost(table.name(), object.key())) {
+                        throw damage("in " + table.name() + ", " + object.getMessage());
+                    }
+                    return Optional.empty();
+                });
+    }
+
+    CompletableFuture<IndexPart.IndexedTable> copyTable(
+            TableImage table, Source.Batch batch, Map<String, CompletableFuture<Copy>> packs) {
+        CompletableFuture<Shelf.Base> base = copyBase(table, batch);
+        CompletableFuture<List<Copy>> merged =
+                LakeStore.inTurns(table.mergedFiles(), file -> copyFile(file.key(), file.sizeBytes(), batch));
+        CompletableFuture<?> packed = Futures.all(table.ranges().stream()
+                .map(range -> Objects.requireNonNull(packs.get(range.key())))
+                .toList());
+        CompletableFuture<List<List<Copy>>> staged = LakeStore.inTurns(table.staged(), each -> copyStaged(each, batch));
+        return Futures.allOf(base, merged, packed, staged).thenApply(_ -> {
+            var files = new ArrayList<>(merged.join());
+            staged.join().forEach(files::addAll);
+            return Index.entryOf(table, base.join(), files);
+        });
+    }
+
+    TidewaterException damage(String what) {
+        var damage = new TidewaterException(
+                ErrorCode.CORRUPT, "the cluster is damaged, so the last backup stays as it was: " + what);
+        shop.stop(damage);
+        return damage;
+    }
+
+    private CompletableFuture<Copy> copyPack(String key, long bytesInUse, Source.Batch batch) {
         int size = batch.sizeOfPack(key);
         return copy(
                 new Wanted(key, size, size, (_, bytes) -> checkPack(key, bytes, size)),
-                trustsCopies && bytesInUse == size,
+                trust == Trust.ALL || (trust != Trust.NONE && bytesInUse == size),
                 batch);
     }
 
@@ -60,12 +141,12 @@ final class Copier {
         var _ = new CheckedRange(key, bytes);
     }
 
-    CompletableFuture<Copy> copyFile(String key, long sizeBytes, Source.Batch batch) {
-        return copy(new Wanted(key, 0, sizeBytes, shop.bases()::check), trustsCopies, batch);
+    private CompletableFuture<Copy> copyFile(String key, long sizeBytes, Source.Batch batch) {
+        return copy(new Wanted(key, 0, sizeBytes, shop.bases()::check), trust != Trust.NONE, batch);
     }
 
     /** Gives the batch's files and their list. */
-    CompletableFuture<List<Copy>> copyStaged(StagedBatch staged, Source.Batch batch) {
+    private CompletableFuture<List<Copy>> copyStaged(StagedBatch staged, Source.Batch batch) {
         return read(new Wanted(staged.listKey(), 0, 0, FileList::decode), batch)
                 .thenCompose(list -> LakeStore.inTurns(
                                 FileList.decode(staged.listKey(), list.bytes),
@@ -74,13 +155,13 @@ final class Copier {
                                 .toList()));
     }
 
-    CompletableFuture<Stock.Base> copyBase(TableImage table, Source.Batch batch) {
+    private CompletableFuture<Shelf.Base> copyBase(TableImage table, Source.Batch batch) {
         if (!table.hasBase()) {
-            return Futures.completed(new Stock.Base(0, List.of()));
+            return Futures.completed(new Shelf.Base(0, List.of()));
         }
         String metadataKey = table.base().metadataKey();
-        Optional<Stock.Base> unchanged = stock.findBase(metadataKey);
-        if (trustsCopies && unchanged.isPresent()) {
+        Optional<Shelf.Base> unchanged = shelf.findBase(metadataKey);
+        if (trust != Trust.NONE && unchanged.isPresent()) {
             return Futures.completed(unchanged.get());
         }
         var listings = new ConcurrentLinkedQueue<Copy>();
@@ -94,7 +175,7 @@ final class Copier {
                                 }))
                 .thenCompose(outline -> LakeStore.inTurns(
                                 outline.allFiles(), file -> copyFile(file.key(), file.sizeBytes(), batch))
-                        .thenApply(files -> new Stock.Base(
+                        .thenApply(files -> new Shelf.Base(
                                 outline.files().stream()
                                         .mapToLong(BaseCopier.File::visibleRows)
                                         .sum(),
@@ -102,7 +183,7 @@ final class Copier {
     }
 
     private CompletableFuture<Copy> copy(Wanted object, boolean trusted, Source.Batch batch) {
-        return stock.find(object.key, object.packBytes)
+        return shelf.find(object.key, object.packBytes)
                 .filter(copy -> trusted || sound.contains(copy))
                 .map(Futures::completed)
                 .orElseGet(() -> read(object, batch).thenApply(Held::copy));
@@ -111,17 +192,20 @@ final class Copier {
     private CompletableFuture<Held> read(Wanted object, Source.Batch batch) {
         return shop.transfer(
                         object.sizeBytes,
-                        () -> stock.find(object.key, object.packBytes)
+                        () -> shelf.find(object.key, object.packBytes)
                                 .map(copy -> readOrReplace(copy, object, batch))
                                 .orElseGet(() -> add(object, batch)))
                 .thenApply(held -> {
                     sound.add(held.copy);
+                    if (object.sizeBytes == 0) {
+                        shelf.remember(held.copy, held.bytes);
+                    }
                     return held;
                 });
     }
 
     private CompletableFuture<Held> readOrReplace(Copy copy, Wanted object, Source.Batch batch) {
-        return checked(object, backup.get(copy.key()))
+        return checked(object, shelf.read(copy))
                 .thenApply(bytes -> new Held(copy, bytes))
                 .exceptionallyCompose(failure -> {
                     var _ = Unreadable.from(failure);
@@ -132,8 +216,8 @@ final class Copier {
 
     private CompletableFuture<Held> add(Wanted object, Source.Batch batch) {
         return checked(object, batch.fetch(object.key))
-                .thenCompose(bytes -> stock.repairEarlierCopy(object.key, object.packBytes, bytes)
-                        .thenCompose(_ -> stock.add(object.key, object.packBytes, bytes))
+                .thenCompose(bytes -> shelf.repairEarlierCopy(object.key, object.packBytes, bytes)
+                        .thenCompose(_ -> shelf.add(object.key, object.packBytes, bytes))
                         .thenApply(copy -> new Held(copy, bytes)));
     }
 

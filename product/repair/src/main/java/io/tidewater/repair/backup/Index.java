@@ -1,7 +1,6 @@
 package io.tidewater.repair.backup;
 
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.Generation;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
@@ -16,12 +15,15 @@ import io.tidewater.repair.copy.TabletImage;
 import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Between tables and their entries in a backup's index. */
@@ -29,7 +31,23 @@ final class Index {
     /** In a backup that release 0.4 made, this ends the id of a run whose notes list dropped tables. */
     private static final String WITH_DROPPED = "+dropped";
 
+    private static final int TABLES_IN_A_PART = 1000;
+
     private Index() {}
+
+    static IndexPart partOf(List<IndexPart.IndexedTable> tables, Function<String, Copy> packs) {
+        return new IndexPart(tables, packsOf(tables).stream().map(packs).toList(), List.of());
+    }
+
+    /** The same tables, in parts of a size to store. */
+    static List<IndexPart> inParts(IndexPart all) {
+        var packs = new HashMap<String, Copy>();
+        all.packs().forEach(pack -> packs.put(pack.original(), pack));
+        return all.tables().stream()
+                .gather(Gatherers.windowFixed(TABLES_IN_A_PART))
+                .map(some -> partOf(some, key -> Objects.requireNonNull(packs.get(key), key)))
+                .toList();
+    }
 
     /** Whether the run has dropped tables that cannot be listed. */
     static boolean lacksItsNotes(Runs.Run finished) {
@@ -89,13 +107,15 @@ final class Index {
 
     static List<String> packsOf(List<IndexPart.IndexedTable> tables) {
         return tables.stream()
-                .flatMap(table -> imageOf(table).ranges().stream())
-                .map(Generation.PackRange::key)
+                .flatMap(table -> table.tablets().stream())
+                .flatMap(tablet -> tablet.generations().stream())
+                .flatMap(generation -> generation.packed().stream())
+                .map(SavedGeneration.SavedRange::key)
                 .distinct()
                 .toList();
     }
 
-    static IndexPart.IndexedTable entryOf(TableImage image, Stock.Base base, List<Copy> mergedFiles) {
+    static IndexPart.IndexedTable entryOf(TableImage image, Shelf.Base base, List<Copy> mergedFiles) {
         return new IndexPart.IndexedTable(
                 SavedDefinition.of(image.definition()),
                 SavedBase.of(image.base()),

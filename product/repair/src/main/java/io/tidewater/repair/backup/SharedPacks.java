@@ -87,7 +87,7 @@ final class SharedPacks {
         TableImage image = Index.imageOf(table)
                 .withTablets(tablet -> tablet.withGenerations(
                         tablet.generations().stream().map(this::moved).toList()));
-        return Index.entryOf(image, new Stock.Base(table.baseRows(), table.baseObjects()), table.mergedFiles());
+        return Index.entryOf(image, new Shelf.Base(table.baseRows(), table.baseObjects()), table.mergedFiles());
     }
 
     private Generation moved(Generation old) {

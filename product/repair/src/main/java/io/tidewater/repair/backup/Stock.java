@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>So the runs that name a copy follow each other without a gap, from the first that finished after it was stored. If that run
  * does not name it, or the oldest run that is still kept does not, then none does. No other earlier run's index need be read.
  */
-final class Stock {
+final class Stock implements Shelf {
     private static final int SWEPT_AT_ONCE = 32;
     private static final int DELETED_IN_A_ROW = 20_000;
 
@@ -72,9 +72,6 @@ final class Stock {
 
     private volatile boolean closed;
 
-    /** A version of a base table, all of whose objects are in the backup. */
-    record Base(long rows, List<Copy> objects) {}
-
     private Stock(ObjectStore backup, Workshop shop, Runs runs, long run) {
         this.backup = backup;
         this.shop = shop;
@@ -92,7 +89,9 @@ final class Stock {
                 .thenCompose(last -> stock.readIndex(last)
                         // A later run may have deleted that index, whose copies would then look useless.
                         .thenCompose(_ -> runs.hasEntryAfter(run.number()))
-                        .thenCompose(followed -> followed ? Futures.failed(runs.superseded()) : stock.sort(last)))
+                        .thenCompose(followed ->
+                                followed ? Futures.failed(runs.superseded()) : Changes.mayFollow(backup, last))
+                        .thenCompose(hasChanges -> stock.sort(last, hasChanges)))
                 .thenApply(_ -> stock);
     }
 
@@ -138,7 +137,8 @@ final class Stock {
         return null;
     }
 
-    private CompletableFuture<Void> sort(Optional<Runs.Run> last) {
+    /** @param hasChanges whether a follower's changes may name copies that came after the last run. Those stay until this one finishes */
+    private CompletableFuture<Void> sort(Optional<Runs.Run> last, boolean hasChanges) {
         long finished = last.map(Runs.Run::number).orElse(0L);
         long replaced = last.map(Stock::newestBefore).orElse(0L);
         var useless = new ArrayList<Copy>();
@@ -151,10 +151,14 @@ final class Stock {
                         useless.add(copy);
                     }
                 } else if (copy.original().startsWith(LoggedPacks.FOLDER)) {
-                    useless.add(copy);
+                    if (!hasChanges) {
+                        useless.add(copy);
+                    }
                 } else {
                     usable.putIfAbsent(copy.original(), copy);
-                    leftovers.add(copy);
+                    if (!hasChanges) {
+                        leftovers.add(copy);
+                    }
                 }
             }
             useless.forEach(listed::remove);
@@ -174,8 +178,17 @@ final class Stock {
         ofDroppedTables.forEach(usable::putIfAbsent);
     }
 
-    /** The copy of this object, if the backup has one. */
-    synchronized Optional<Copy> find(String original, int packBytes) {
+    @Override
+    public CompletableFuture<byte[]> read(Copy copy) {
+        return backup.get(copy.key());
+    }
+
+    synchronized boolean isListed(Copy copy) {
+        return listed.contains(copy);
+    }
+
+    @Override
+    public synchronized Optional<Copy> find(String original, int packBytes) {
         Optional<Copy> found = Optional.ofNullable(usable.get(original)).filter(copy -> copy.packBytes() == packBytes);
         found.ifPresent(leftovers::remove);
         return found;
@@ -218,11 +231,13 @@ final class Stock {
         return List.copyOf(unreadableParts);
     }
 
-    synchronized Optional<Base> findBase(String metadataKey) {
+    @Override
+    public synchronized Optional<Base> findBase(String metadataKey) {
         return Optional.ofNullable(bases.get(metadataKey));
     }
 
-    CompletableFuture<Copy> add(String original, int packBytes, byte[] bytes) {
+    @Override
+    public CompletableFuture<Copy> add(String original, int packBytes, byte[] bytes) {
         var copy = new Copy(original, run, packBytes);
         return shop.upload(backup, copy.key(), bytes).thenApply(_ -> {
             synchronized (this) {
@@ -233,11 +248,8 @@ final class Stock {
         });
     }
 
-    /**
-     * Puts sound bytes in the place of an object's damaged or missing copy, if there was one, since earlier runs still name it. This run
-     * does not rely on that key, whose deletion may be on its way. To be called before the object is {@linkplain #add added}.
-     */
-    CompletableFuture<Void> repairEarlierCopy(String original, int packBytes, byte[] bytes) {
+    @Override
+    public CompletableFuture<Void> repairEarlierCopy(String original, int packBytes, byte[] bytes) {
         Copy earlier;
         synchronized (this) {
             earlier = usable.getOrDefault(original, missing.get(original));
@@ -315,6 +327,7 @@ final class Stock {
         }
         long replaced = newestBefore(finished);
         return deleteIndexesBut(Optional.of(finished))
+                .thenCompose(_ -> Changes.deleteThoseIn(finished, backup))
                 .thenCompose(_ -> delete(
                         unnamed.stream().filter(copy -> copy.run() > replaced).toList()))
                 .thenCompose(_ -> replaced == 0

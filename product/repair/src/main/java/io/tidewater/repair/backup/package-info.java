@@ -8,5 +8,8 @@
  * <p>A table's tablets lie in several logs. Its home is read first and the others after it, so the base table holds no
  * row beyond their offsets. Those logs are followed from before the home is read, and merges that are retired
  * meanwhile are remembered, so a busy table cannot starve the backup.
+ *
+ * <p>A {@link io.tidewater.repair.backup.Follower} reads in the same way, again and again, but only the shards whose logs have moved.
+ * It stores how the tables differ from what the backup holds.
  */
 package io.tidewater.repair.backup;

@@ -54,7 +54,27 @@ public final class ClusterSource implements Source {
         }
     }
 
+    /** What a sink has from an earlier reading. Any thread may call it. */
+    public interface Earlier {
+        Earlier NOTHING = new Earlier() {
+            @Override
+            public boolean has(Tablet tablet, TabletImage image) {
+                return false;
+            }
+
+            @Override
+            public void found(ShardId shard, Set<TableName> homes) {}
+        };
+
+        /** Whether the sink has the tablet as it is now. A table is not given to it if it has all the tablets. */
+        boolean has(Tablet tablet, TabletImage image);
+
+        /** Told of each shard that has changed, with the tables that it is home to. */
+        void found(ShardId shard, Set<TableName> homes);
+    }
+
     private final ObjectStore store;
+    private final Earlier earlier;
     private final Workshop shop;
     private final ShardReader reader;
     private final Provenance provenance;
@@ -64,7 +84,13 @@ public final class ClusterSource implements Source {
     private final Set<Map.Entry<TableName, String>> missed = ConcurrentHashMap.newKeySet();
 
     public ClusterSource(ObjectStore store, Workshop shop, ShardReader reader, Provenance provenance) {
+        this(store, shop, reader, provenance, Earlier.NOTHING);
+    }
+
+    private ClusterSource(
+            ObjectStore store, Workshop shop, ShardReader reader, Provenance provenance, Earlier earlier) {
         this.store = store;
+        this.earlier = earlier;
         this.shop = shop;
         this.reader = reader;
         this.provenance = provenance;
@@ -73,6 +99,11 @@ public final class ClusterSource implements Source {
     @Override
     public Provenance provenance() {
         return provenance;
+    }
+
+    /** A later reading, for a sink that has all that this one gave. It passes over the shards whose logs have not moved since. */
+    public ClusterSource again(Workshop later, Earlier known) {
+        return new ClusterSource(store, later, reader.again(later), provenance, known);
     }
 
     /** Makes it damage if a log has not passed through these states. Called before the copying. */
@@ -144,6 +175,12 @@ public final class ClusterSource implements Source {
     @Override
     public CompletableFuture<Void> catchUpWithJobs(Cursors cursors, Consumer<Set<TableName>> forget, Sink sink) {
         return catchUp(cursors, forget, sink, Set.of(), Set.of(), MOST_CATCH_UPS);
+    }
+
+    /** The same, apart from the cursors and needs that an earlier reading could not meet. */
+    public CompletableFuture<Void> catchUpWithJobs(
+            Cursors cursors, Consumer<Set<TableName>> forget, Sink sink, Cursors.Unmet hopeless) {
+        return catchUp(cursors, forget, sink, hopeless.ahead, hopeless.needs, MOST_CATCH_UPS);
     }
 
     private CompletableFuture<Void> catchUp(
@@ -274,8 +311,15 @@ public final class ClusterSource implements Source {
 
     /** Gives the shard's children, if it has split. */
     private CompletableFuture<List<ShardId>> copyShard(ShardId shard, Sink sink) {
+        return reader.isKnownSplit(shard)
+                ? Futures.completed(shard.children())
+                : reader.isAtRest(shard)
+                        .thenCompose(still -> still ? Futures.completed(List.of()) : readShard(shard, sink));
+    }
+
+    private CompletableFuture<List<ShardId>> readShard(ShardId shard, Sink sink) {
         return reader.follow(shard, _ -> {}, sink::lose)
-                .read()
+                .readAll()
                 .thenComposeAsync(
                         manifests -> {
                             manifests.forEach(
@@ -291,8 +335,16 @@ public final class ClusterSource implements Source {
         var images = new ArrayList<TableImage>();
         for (ShardState state : manifests) {
             notePacks(state, packSizes);
+            var homes = new HashSet<TableName>();
             for (Tablet tablet : state.tablets()) {
                 TableDefinition table = tablet.definition();
+                TabletImage image = TabletImage.of(tablet);
+                if (tablet.isHome() && !tablet.isDropped()) {
+                    homes.add(table.name());
+                }
+                if (earlier.has(tablet, image)) {
+                    continue;
+                }
                 if (table.tablets() > 1) {
                     spread.merge(
                             table.name(),
@@ -300,9 +352,10 @@ public final class ClusterSource implements Source {
                             Spread::plus);
                 } else if (!tablet.isDropped()) {
                     single.put(table.name(), tablet.generations().loggedBytes());
-                    images.add(new TableImage(table, tablet.home().base(), List.of(TabletImage.of(tablet))));
+                    images.add(new TableImage(table, tablet.home().base(), List.of(image)));
                 }
             }
+            earlier.found(state.shard(), homes);
         }
         return images;
     }

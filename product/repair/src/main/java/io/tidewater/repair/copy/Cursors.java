@@ -24,6 +24,17 @@ public final class Cursors {
     /** @param isLast whether the table was still adding rows on this timeline */
     private record Kept(TableName table, Timeline.Span span, Position restored, boolean isLast) {}
 
+    /** The cursors that were ahead, and what jobs lacked, at one time. */
+    public static final class Unmet {
+        final Set<CursorAhead> ahead;
+        final Set<JobCommits.Need> needs;
+
+        private Unmet(Set<CursorAhead> ahead, Set<JobCommits.Need> needs) {
+            this.ahead = ahead;
+            this.needs = needs;
+        }
+    }
+
     private final List<Saved> cursors = new ArrayList<>();
     private final Map<Long, Kept> timelines = new HashMap<>();
     private final JobCommits jobs = new JobCommits();
@@ -131,6 +142,10 @@ public final class Cursors {
     /** What jobs with several outputs need of tables that were read too early. */
     synchronized List<JobCommits.Need> unmetByJobs() {
         return jobs.unmet();
+    }
+
+    public synchronized Unmet unmet() {
+        return new Unmet(Set.copyOf(ahead()), Set.copyOf(unmetByJobs()));
     }
 
     /** Once every table has been added. */

@@ -32,6 +32,17 @@ public final class Runs {
         }
     }
 
+    /** Another run has begun to write to the same prefix. */
+    public static final class Superseded extends TidewaterException {
+        private static final long serialVersionUID = 1;
+
+        Superseded(String prefix) {
+            super(
+                    ErrorCode.UNAVAILABLE,
+                    "another run has begun to write to " + prefix + ", and takes over from this one");
+        }
+    }
+
     private final ObjectStore store;
     private final String folder;
 
@@ -128,9 +139,7 @@ public final class Runs {
     }
 
     public TidewaterException superseded() {
-        return new TidewaterException(
-                ErrorCode.UNAVAILABLE,
-                "another run has begun to write to " + store.locationOf("") + ", and takes over from this one");
+        return new Superseded(store.locationOf(""));
     }
 
     /** Deletes the entries before the one that finished this run. */

@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.backup.LogEnd;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,14 @@ public final class ShardReader {
         /** Gives what is left of the unsplit shards in this one's range, or fails. */
         CompletableFuture<List<Remains>> salvage(ShardId shard, TidewaterException damage);
     }
+
+    /**
+     * Where a log ended when all its tables were looked at.
+     *
+     * @param lastKey absent if the state came from a snapshot alone
+     */
+    private record Rest(
+            LogEnd end, LogFolder folder, @Nullable String lastKey) {}
 
     /** One shard's states, from one reading to the next. One reading at a time. */
     final class Tail {
@@ -84,6 +94,16 @@ public final class ShardReader {
             return outlastTrims(0)
                     .thenApply(result -> List.of(requireWhole(result.state())))
                     .exceptionallyCompose(this::salvage);
+        }
+
+        /** The same for a caller that looks at every table, so that a later reader can pass over the shard unless its log moves. */
+        CompletableFuture<List<ShardState>> readAll() {
+            return read().thenApply(states -> {
+                if (last != null) {
+                    noteRest(last.state(), last.snapshotPosition());
+                }
+                return states;
+            });
         }
 
         /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this goes on for longer. */
@@ -157,6 +177,9 @@ public final class ShardReader {
     private final Map<String, LogEnd> ends = new ConcurrentSkipListMap<>();
     private final Map<String, LogEnd> firstEnds = new ConcurrentSkipListMap<>();
     private final Set<String> shortLogs = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> split = ConcurrentHashMap.newKeySet();
+    private final Map<ShardId, Rest> rests = new ConcurrentHashMap<>();
+    private final Map<ShardId, Rest> earlierRests = new ConcurrentHashMap<>();
     private volatile List<LogEnd> passed = List.of();
 
     /** The {@code marks} must be older than any reading, or a log that has only grown would look short. */
@@ -166,6 +189,54 @@ public final class ShardReader {
         this.roots = roots;
         this.marks = marks;
         this.salvager = salvager;
+    }
+
+    /** A reader for a later reading, which knows where this one found each log. */
+    ShardReader again(Workshop later) {
+        var next = new ShardReader(store, later, roots, marks, salvager);
+        next.split.addAll(split);
+        next.earlierRests.putAll(rests);
+        return next;
+    }
+
+    boolean isKnownSplit(ShardId shard) {
+        return split.contains(shard);
+    }
+
+    /**
+     * Whether the log still ends where the reader before this one looked at its tables. A later write leaves an object after that end for
+     * good: a trim keeps the one at its snapshot, and a link to another folder is never deleted.
+     */
+    CompletableFuture<Boolean> isAtRest(ShardId shard) {
+        Rest rest = earlierRests.get(shard);
+        if (rest == null) {
+            return Futures.completed(false);
+        }
+        CompletableFuture<Boolean> stands = rest.lastKey == null
+                ? Futures.completed(true)
+                : store.peek(rest.lastKey, 0, 1).thenApply(Optional::isPresent);
+        return store.list(rest.folder.log(), rest.folder.logAfter(rest.end.position()), 1)
+                .thenCombine(stands, (later, whole) -> {
+                    if (whole && later.isEmpty()) {
+                        rests.put(shard, rest);
+                        ends.putIfAbsent(shard.name(), rest.end);
+                    }
+                    return whole && later.isEmpty();
+                });
+    }
+
+    private void noteRest(ShardState state, long snapshotPosition) {
+        long position = state.position();
+        if (state.isSplit()) {
+            split.add(state.shard());
+        } else {
+            rests.put(
+                    state.shard(),
+                    new Rest(
+                            new LogEnd(state.shard().name(), position, state.origin()),
+                            state.folder(),
+                            position > snapshotPosition ? state.keyAt(position) : null));
+        }
     }
 
     List<ShardId> roots() {

@@ -24,18 +24,18 @@ public final class Workshop {
     /** What has been done so far. The bytes and objects are those that were written, some in place of damaged copies. */
     public record Progress(long tables, long objects, long bytes, long replaced) {}
 
+    private record Tally(LongAdder tables, LongAdder objects, LongAdder bytes, LongAdder replaced) {}
+
     private final Scheduler loop;
     private final Executor background;
     private final Lake lake;
     private final BaseCopier bases;
+    private final long memoryBytes;
     private final long transferBytes;
     private final Gate transfers;
     private final Gate tables;
     private final Gate batches;
-    private final LongAdder tablesDone = new LongAdder();
-    private final LongAdder objectsWritten = new LongAdder();
-    private final LongAdder bytesWritten = new LongAdder();
-    private final LongAdder replaced = new LongAdder();
+    private final Tally tally;
     private volatile @Nullable Throwable stopped;
 
     /**
@@ -45,14 +45,31 @@ public final class Workshop {
      * @param memoryBytes the heap that it may fill
      */
     public Workshop(Scheduler loop, Executor background, Lake lake, BaseCopier bases, long memoryBytes) {
+        this(
+                loop,
+                background,
+                lake,
+                bases,
+                memoryBytes,
+                new Tally(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder()));
+    }
+
+    private Workshop(Scheduler loop, Executor background, Lake lake, BaseCopier bases, long memoryBytes, Tally tally) {
+        this.tally = tally;
         this.loop = loop;
         this.background = background;
         this.lake = lake;
         this.bases = bases;
+        this.memoryBytes = memoryBytes;
         this.transferBytes = Math.min(512 << 20, memoryBytes / 8);
         this.transfers = new Gate(loop, transferBytes);
         this.tables = new Gate(loop, REQUESTS_AT_ONCE);
         this.batches = new Gate(loop, Math.clamp(memoryBytes / MEMORY_FOR_A_SHARD, 1, MOST_SHARDS_AT_ONCE));
+    }
+
+    /** One for another attempt, which can be stopped by itself. Its progress counts as this one's. */
+    public Workshop another() {
+        return new Workshop(loop, background, lake, bases, memoryBytes, tally);
     }
 
     public Scheduler loop() {
@@ -69,6 +86,10 @@ public final class Workshop {
 
     public BaseCopier bases() {
         return bases;
+    }
+
+    public long memoryBytes() {
+        return memoryBytes;
     }
 
     public Gate tables() {
@@ -98,8 +119,8 @@ public final class Workshop {
             if (failure != null) {
                 stop(failure);
             } else {
-                objectsWritten.increment();
-                bytesWritten.add(bytes.length);
+                tally.objects.increment();
+                tally.bytes.add(bytes.length);
             }
         });
     }
@@ -110,14 +131,14 @@ public final class Workshop {
     }
 
     public void countTable() {
-        tablesDone.increment();
+        tally.tables.increment();
     }
 
     public void countReplaced() {
-        replaced.increment();
+        tally.replaced.increment();
     }
 
     public Progress progress() {
-        return new Progress(tablesDone.sum(), objectsWritten.sum(), bytesWritten.sum(), replaced.sum());
+        return new Progress(tally.tables.sum(), tally.objects.sum(), tally.bytes.sum(), tally.replaced.sum());
     }
 }

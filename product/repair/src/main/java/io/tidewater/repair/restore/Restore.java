@@ -220,6 +220,7 @@ public final class Restore implements Source.Sink {
                 cursors.ahead(),
                 null,
                 null,
+                null,
                 null);
     }
 

@@ -11,6 +11,7 @@ import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.repair.backup.Backup;
 import io.tidewater.repair.backup.BackupSource;
+import io.tidewater.repair.backup.Follower;
 import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.ShardReader;
@@ -47,6 +48,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -76,9 +80,11 @@ public final class Backups {
     private final List<Host> hosts = new ArrayList<>();
     private final Map<Long, Start> startsByTime = new HashMap<>();
     private final SimulatedStore.Weather weather;
+    private boolean follows;
     private long newestFinishedMillis;
     private int runsBegun;
     private boolean stopped;
+    private boolean mayHaveLostCopies;
 
     private Backups(Cluster cluster) {
         this.cluster = cluster;
@@ -98,8 +104,9 @@ public final class Backups {
         return seed % SEEDS_FOR_ONE == 1;
     }
 
-    static Backups start(Cluster cluster) {
+    static Backups start(Cluster cluster, long seed) {
         var backups = new Backups(cluster);
+        backups.follows = seed / SEEDS_FOR_ONE % 2 == 1;
         backups.actLater();
         return backups;
     }
@@ -148,7 +155,15 @@ public final class Backups {
             if (stopped) {
                 return;
             }
-            if (dice.chance(0.7)) {
+            if (follows && dice.chance(0.25)) {
+                follow(
+                        mortalHost("follower"),
+                        new Backup.Policy(
+                                false,
+                                KEEPING.get(++runsBegun % KEEPING.size()),
+                                KEEPING.get(runsBegun / 2 % KEEPING.size())),
+                        new Follower.Pace(dice.millis(50, 1_500), dice.millis(0, 8_000)));
+            } else if (dice.chance(follows ? 0.15 : 0.7)) {
                 backUp(
                         mortalHost("backup"),
                         KEEPING.get(++runsBegun % KEEPING.size()),
@@ -221,6 +236,60 @@ public final class Backups {
                             Math.max(newestFinishedMillis, run.entry().beganAtMillis());
                     return run;
                 });
+    }
+
+    /** Follows until the host dies or another run begins. Gives the time up to which the backup is said to have every row. */
+    public LongSupplier follow(Host host, Backup.Policy policy, Follower.Pace pace) {
+        var store = new RetryingStore(cluster.store().seenFrom(host), host);
+        Workshop shop = workshopOn(host, store);
+        var reached = new AtomicLong();
+        var listener = new Follower.Listener() {
+            @Override
+            public void reached(long asOfMillis, int tablesChanged) {
+                world.coverage().count("a follower ended a round");
+                reached.set(asOfMillis);
+                newestFinishedMillis = Math.max(newestFinishedMillis, asOfMillis);
+            }
+
+            @Override
+            public void madeRun(Runs.Run run) {
+                world.coverage().count(run.result().through() == null ? "finished a backup" : "a follower made a run");
+            }
+
+            @Override
+            public void failed(TidewaterException why) {
+                watch("follower", Futures.failed(why));
+            }
+
+            @Override
+            public void runFailed(TidewaterException why) {
+                if (!mayHaveLostCopies) {
+                    failed(why);
+                }
+            }
+        };
+        Supplier<Workshop> shops = () -> {
+            startsByTime.putIfAbsent(host.wallMillis(), now());
+            return shop.another();
+        };
+        var follower = new Follower(
+                clusterSource(store, shop),
+                store,
+                new RetryingStore(vault.seenFrom(host), host),
+                policy,
+                pace,
+                shops,
+                host,
+                listener);
+        watch("follower", follower.follow());
+        return reached::get;
+    }
+
+    /** The backup's store loses these objects. */
+    public void lose(List<String> keys) {
+        mayHaveLostCopies = true;
+        Host host = mortalHost("vandal");
+        new RetryingStore(vault.seenFrom(host), host).delete(keys);
     }
 
     /** A run may only find the store out of reach, or that another has taken over. */

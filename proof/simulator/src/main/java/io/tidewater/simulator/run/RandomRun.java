@@ -78,7 +78,7 @@ public final class RandomRun {
         var nemesis = new Nemesis(cluster, workload::clientNames, !backedUp);
         workload.start();
         nemesis.start();
-        Optional<Backups> backups = Optional.of(cluster).filter(_ -> backedUp).map(Backups::start);
+        Optional<Backups> backups = Optional.of(cluster).filter(_ -> backedUp).map(_ -> Backups.start(cluster, seed));
         // The long runs outlast the half minute for which a store request is retried.
         world.runFor(dice.chance(0.1) ? dice.millis(60_000, 120_000) : dice.millis(5_000, 40_000));
         if (Rollout.runIn(seed)) {

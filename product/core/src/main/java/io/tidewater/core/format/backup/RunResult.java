@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param superseded the entries of a backup's index that later ones replace
  * @param dropped further parts of its index, with tables that the cluster no longer has. The newest come first
  * @param earlier the runs before this one that a backup still holds, newest first
+ * @param through the last change that its index includes, if a follower made the run
  */
 public record RunResult(
         long tables,
@@ -25,7 +26,8 @@ public record RunResult(
         List<CursorAhead> cursorsAhead,
         @Since(4) @Nullable List<Superseded> superseded,
         @Since(4) @Nullable List<DroppedPart> dropped,
-        @Since(5) @Nullable List<EarlierRun> earlier) {
+        @Since(5) @Nullable List<EarlierRun> earlier,
+        @Since(5) Change.@Nullable Place through) {
     public RunResult {
         // An empty list is stored as an absent one, so that the entry needs no later format than its contents do.
         superseded = superseded == null || superseded.isEmpty() ? null : superseded;
@@ -63,7 +65,7 @@ public record RunResult(
         }
 
         public RunResult result() {
-            return new RunResult(tables, rows, parts, List.of(), List.of(), List.of(), superseded, null, null);
+            return new RunResult(tables, rows, parts, List.of(), List.of(), List.of(), superseded, null, null, null);
         }
     }
 
