@@ -1,10 +1,10 @@
 """The Python client of Tidewater.
 
-`stream`, `checkpoint`, `scan`, `transaction`, `job` and `stage` use the cluster at `TIDEWATER_URL`.
+`stream`, `checkpoint`, `scan`, `get`, `transaction`, `job` and `stage` use the cluster at `TIDEWATER_URL`.
 `connect` gives a client with every operation.
 """
 
-from ._client import Client, checkpoint, connect, job, scan, stage, stream, transaction
+from ._client import Client, checkpoint, connect, get, job, scan, stage, stream, transaction
 from ._delete import Deletion
 from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace
@@ -42,6 +42,7 @@ __all__ = [
     "TransactionState",
     "checkpoint",
     "connect",
+    "get",
     "job",
     "scan",
     "stage",

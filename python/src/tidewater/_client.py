@@ -6,7 +6,7 @@ import time
 import warnings
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from datetime import timedelta
-from typing import Any, Self, TypeVar, overload
+from typing import Any, Literal, Self, TypeVar, overload
 from weakref import WeakSet
 
 import pyarrow as pa
@@ -23,7 +23,7 @@ from ._net._token import Token
 from ._read._checkpoint import Checkpoints, Progress, Ticket
 from ._read._results import Receipt, Scan
 from ._stats import TableStats, Top
-from ._tables import Retention, StreamState, Table, Tables
+from ._tables import Retention, StreamState, Table, Tables, primary_key
 from ._values import _schema
 from ._values._fitting import ArrowStream, OnRejected, Rows, schema_of
 from ._write._job import Job, Jobs, JobState, full_name
@@ -103,14 +103,20 @@ class Client:
         like: str | None = None,
         tablets: int | None = None,
         partition_by: Sequence[str] | None = None,
+        key: str | Sequence[str] | None = None,
+        version_column: str | None = None,
+        keep: Literal["first", "last"] | None = None,
         if_not_exists: bool = False,
     ) -> Table:
         """`schema` is text such as "id long not null, url string", a frame, or anything that `pyarrow.schema` takes.
 
         `partition_by` holds the like of "day(at)".
-        `like` names a table whose columns and rules it takes, and its tablets and partitioning unless given others.
-        With `if_not_exists`, a table that has the name is returned as it is.
+        With `key`, the table keeps one row for each value of those columns: the last, the first if `keep` says so, or
+        the one with the highest `version_column`.
+        `like` names a table whose columns and rules it takes, and its key, tablets and partitioning by default.
+        With `if_not_exists`, a table that has the name is returned as it is, unless it lacks the key that is asked for.
         """
+        asked_key = primary_key(key, version_column, keep)
         if like is not None and schema is None:
             wanted = self._run(lambda router: Tables(router).model(like))
         elif like is None and schema is not None:
@@ -118,6 +124,8 @@ class Client:
             wanted = {"schema": columns, "tablets": 1, "partition_by": []}
         else:
             raise TypeError("give either a schema or like=")
+        if asked_key is not None:
+            wanted |= {"primary_key": asked_key, "tablets": 1}
         if tablets is not None:
             wanted["tablets"] = tablets
         if partition_by is not None:
@@ -186,6 +194,11 @@ class Client:
 
     def clear_retention(self, table: str) -> Table:
         return self._run(lambda router: Tables(router).change(table, {"kind": "set_retention"}))
+
+    def keep_deletes(self, table: str, keep: timedelta) -> Table:
+        """Says how long a table with a key remembers that a key was deleted. A new table has seven days."""
+        change = {"kind": "keep_deletes", "keep_millis": keep // timedelta(milliseconds=1)}
+        return self._run(lambda router: Tables(router).change(table, change))
 
     def set_default_retention(self, namespace: str, column: str, keep: timedelta) -> Namespace:
         """The namespace's new tables that have `column` are given this retention. It changes no table that exists."""
@@ -376,13 +389,18 @@ class Client:
         base_only: bool = False,
         since: str | None = None,
         include_replacements: bool = False,
+        changes: bool = False,
     ) -> Scan:
         """Every acknowledged row, merged or not. Nothing is sent until the result is read.
 
         Each read first waits for the batches that this client has queued for the table, unless it is `base_only`.
-        `since` and `include_replacements` are for a receipt's `pinned_name`, as in `Receipt.scan`.
+        `since`, `include_replacements` and `changes` are for a receipt's `pinned_name`, as in `Receipt.scan`.
         """
-        return Scan.of(self._session, table, columns, where, limit, base_only, since, include_replacements)
+        return Scan.of(self._session, table, columns, where, limit, base_only, since, include_replacements, changes)
+
+    def get(self, table: str, *key: Any) -> dict[str, Any] | None:
+        """The row that has this primary key, given a value for each key column. It sees every acknowledged write."""
+        return self.scan(table)._row_with(key)
 
     def table_stats(self, table: str) -> TableStats:
         """The table's rows, bytes, files, rate, last write and freshness. It reads no rows."""
@@ -450,6 +468,7 @@ _shared = Client()
 stream = _shared.stream
 checkpoint = _shared.checkpoint
 scan = _shared.scan
+get = _shared.get
 transaction = _shared.transaction
 job = _shared.job
 stage = _shared.stage

@@ -1,7 +1,7 @@
 """Creates, finds, changes and drops tables and their streams."""
 
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Self
@@ -17,6 +17,7 @@ from ._values import _schema
 # Arcs of the ring that a listing walks side by side: one for each shard of a new cluster, though any number works.
 _ARCS = 12
 _NAMES_PER_CALL = 1000
+_USUAL_KEEP_DELETES_MILLIS = 7 * 86_400_000
 
 
 @dataclass(frozen=True)
@@ -52,6 +53,10 @@ class Table:
     retention: Retention | None = None
     sort_by: list[str] = field(default_factory=list)
     publishes_every_merge: bool | None = None
+    key: list[str] = field(default_factory=list)
+    version_column: str | None = None
+    keep: str | None = None
+    keep_deletes: timedelta | None = None
     _gained_doubles: frozenset[tuple[str, ...]] = field(default=frozenset(), repr=False, compare=False)
 
     @classmethod
@@ -59,6 +64,8 @@ class Table:
         schemas = table["schemas"]
         schema = _schema.to_arrow(schemas[-1])
         rules = table.get("rules", {})
+        key = _key_of(table, schemas[-1]) or {}
+        kept = timedelta(milliseconds=rules.get("keep_deletes_millis") or _USUAL_KEEP_DELETES_MILLIS)
         return cls(
             table["name"],
             table["id"],
@@ -70,6 +77,10 @@ class Table:
             retention=Retention.of_table(table),
             sort_by=[_text_of(key, schemas) for key in rules.get("sorting", {}).get("keys", [])],
             publishes_every_merge=rules.get("publishes_every_merge"),
+            key=key.get("columns", []),
+            version_column=key.get("version_column"),
+            keep=("first" if key["keep_first"] else "last") if key else None,
+            keep_deletes=kept if key and not key["keep_first"] else None,
             _gained_doubles=_schema.added_doubles(schemas) if rules.get("gains_columns") else frozenset(),
         )
 
@@ -82,6 +93,36 @@ class Table:
 
     def call(self, op: str, tablet: int) -> Message:
         return {"op": op, "table": self.name, "table_id": self.id, "tablet": tablet}
+
+
+def primary_key(key: str | Sequence[str] | None, version_column: str | None, keep: str | None) -> Message | None:
+    """As a `create_table` call has it."""
+    if keep not in (None, "first", "last"):
+        raise ValueError(f'keep must be "first" or "last", not {keep!r}')
+    if key is None:
+        if version_column is not None or keep is not None:
+            raise TypeError("version_column and keep choose among the rows of one key, so they need key=")
+        return None
+    columns = [name.strip() for name in key.split(",")] if isinstance(key, str) else list(key)
+    return {"columns": columns, "version_column": version_column, "keep_first": keep == "first"}
+
+
+def _key_of(table: Message, schema: Message) -> Message | None:
+    """The same for a table that exists, under the names that its columns have in this schema."""
+    if (key := table.get("primary_key")) is None:
+        return None
+    names = {column["id"]: column["name"] for column in schema["fields"]}
+    keep = "first" if key.get("keep_first") else None
+    return primary_key([names[each] for each in key["field_ids"]], names.get(key.get("version_field_id")), keep)
+
+
+def _require_key(table: Message, wanted: Message | None) -> None:
+    """Its columns may be named as they are now, or as they were when the table was created."""
+    first, now = (_key_of(table, table["schemas"][at]) for at in (0, -1))
+    if wanted is not None and repr(wanted).lower() not in (repr(first).lower(), repr(now).lower()):
+        own = f"the key {now}" if now else "no key"
+        why = f'table "{table["name"]}" already exists, with {own} and not {wanted}. A table\'s key cannot change'
+        raise TidewaterError(ErrorCode.TABLE_EXISTS, why)
 
 
 def _text_of(key: Message, schemas: list[Message]) -> str:
@@ -103,23 +144,34 @@ class Tables:
     router: Router
 
     async def create(self, table: str, wanted: Message, if_not_exists: bool = False) -> Table:
+        key = wanted.get("primary_key")
         while True:
             call = {"op": "create_table", "table": table, "table_id": str(uuid.uuid4())}
             try:
-                return Table.from_definition((await self.router.call(call | wanted))["definition"])
+                return await self._unless_key_is_ignored((await self.router.call(call | wanted))["definition"], key)
             except TidewaterError as refusal:
                 if not if_not_exists or refusal.code != ErrorCode.TABLE_EXISTS:
                     raise
             try:
-                return await self.describe(table)
+                _require_key(found := await self.definition(table), key)
+                return Table.from_definition(found)
             except TidewaterError as gone:
                 if gone.code != ErrorCode.NO_SUCH_TABLE:
                     raise
 
+    async def _unless_key_is_ignored(self, made: Message, key: Message | None) -> Table:
+        """A node of release 0.4 ignores a key. The table that it makes would keep every row, so it is dropped again."""
+        if key is not None and made.get("primary_key") is None:
+            await self.router.call({"op": "drop_table", "table": made["name"], "table_id": made["id"]})
+            raise TidewaterError(ErrorCode.BAD_REQUEST, "a primary key needs every node to run release 0.5 or later")
+        return Table.from_definition(made)
+
     async def model(self, table: str) -> Message:
         """What `create` needs to make a table like this one."""
         found = await self.definition(table)
-        return {"schema": found["schemas"][-1]} | {key: found[key] for key in ("tablets", "partition_by", "rules")}
+        schema = found["schemas"][-1]
+        copied = {"schema": schema, "primary_key": _key_of(found, schema)}
+        return copied | {key: found[key] for key in ("tablets", "partition_by", "rules")}
 
     async def describe(self, table: str) -> Table:
         return Table.from_definition(await self.definition(table))

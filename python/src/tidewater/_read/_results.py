@@ -1,5 +1,6 @@
 """Rows that Arrow, pandas, Polars and DuckDB can open."""
 
+from base64 import b64encode
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, fields, replace
 from datetime import UTC, datetime
@@ -33,6 +34,13 @@ def _has_uuids_in_a_list(arrow: pa.DataType, in_list: bool = False) -> bool:
     return (in_list and arrow == pa.uuid()) or any(_has_uuids_in_a_list(part, in_list) for part in parts)
 
 
+def _text_of(value: Any) -> str | None:
+    """A node reads it as a value of its column's type."""
+    if isinstance(value, bytes | bytearray | memoryview):
+        return b64encode(value).decode()
+    return None if value is None else str(value)
+
+
 def _pinned_name(table: str, metadata_location: str) -> str:
     key = metadata_location.rpartition("objects/")[2].removesuffix(".metadata.json")
     return f"{table}@{key.replace('/', '~')}"
@@ -61,6 +69,7 @@ class Scan:
         base_only: bool,
         since: str | None = None,
         include_replacements: bool = False,
+        changes: bool = False,
         position: str | None = None,
     ) -> Self:
         names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
@@ -69,6 +78,8 @@ class Scan:
         request = {"columns": names, "where": where, "limit": limit, "base_only": base_only}
         if include_replacements:
             request["include_replacements"] = True
+        if changes:
+            request["changes"] = True
         return cls(table, request if since is None else request | {"since": since}, session, position)
 
     def _note_read(self, counting: bool = False) -> Session:
@@ -135,6 +146,10 @@ class Scan:
             with self._last_read.begun():
                 return relation_of(self._note_read(), self.table, self.request, connection, self._last_read)
         return in_duckdb(self.to_arrow(), connection)
+
+    def _row_with(self, key: Sequence[Any]) -> dict[str, Any] | None:
+        found = replace(self, request=self.request | {"key": [_text_of(value) for value in key]}, _may_call=True)
+        return next(iter(found.to_arrow().to_pylist()), None)
 
     def count(self) -> int:
         with self._last_read:
@@ -218,17 +233,33 @@ class Receipt:
         limit: int | None = None,
         since: str | None = None,
         include_replacements: bool = False,
+        changes: bool = False,
     ) -> Scan:
         """This version's rows. With `since`, only those added after an earlier receipt's `position`.
 
         If a commit has replaced rows since then, reading raises `rows_replaced` unless `include_replacements` is given.
+        A table with a primary key needs `changes`, which gives one row for each key that has changed since, with
+        `_delete` true if it has gone.
         """
         scan = Scan.of(
-            self._session, self.pinned_name, columns, where, limit, True, since, include_replacements, self.position
+            self._session,
+            self.pinned_name,
+            columns,
+            where,
+            limit,
+            True,
+            since,
+            include_replacements,
+            changes,
+            self.position,
         )
         # If its own checkpoint wrote more than a call may carry, trying one would only cost a round trip.
         is_large = self.work is not None and self.work.bytes > _MOST_STORED_FOR_A_CALL and where is None
         return replace(scan, _may_call=not is_large)
+
+    def get(self, *key: Any) -> dict[str, Any] | None:
+        """This version's row with that primary key, given a value for each of its columns."""
+        return self.scan()._row_with(key)
 
     def to_arrow(self) -> pa.Table:
         return self.scan().to_arrow()

@@ -20,6 +20,7 @@ from .._read._checkpoint import Checkpoints
 from .._read._results import Receipt, Scan
 from .._tables import Tables
 from .._values._fitting import ArrowStream, Rows
+from ._markers import Keys, markers
 from ._own_reads import number_in
 from ._parts import Part, PartWriter, start
 from ._transaction import draw_token
@@ -164,14 +165,17 @@ class Job:
         *,
         where: str | None = None,
         include_replacements: bool = False,
+        changes: bool = False,
     ) -> Scan:
         """The input's rows that no earlier commit has read. Those that `where` leaves out count as read too.
 
         The commit moves on only the inputs for which this was called. It is refused unless their rows have been read
-        to the end, or marked as read.
+        to the end, or marked as read. An input with a primary key needs `changes`, as in `Receipt.scan`.
         """
-        receipt, since = self.receipt(table), self._state.inputs.get(table)
-        rows = receipt.scan(columns, where=where, since=since, include_replacements=include_replacements)
+        receipt, since = self.receipt(table), self._state.inputs.get(table, "start")
+        rows = receipt.scan(
+            columns, where=where, since=since, include_replacements=include_replacements, changes=changes
+        )
         with self._step("a read has failed"):
             self._read.setdefault(table, {}).setdefault(where, []).append(rows)
         return rows
@@ -194,9 +198,23 @@ class Job:
             with self._noting_sources_of(rows):
                 self._own[table].append(rows)
 
+    def delete_keys(self, table: str, keys: Keys) -> None:
+        """Adds deletes to the commit, in order with its rows. `keys` is as for `Stream.delete_keys`."""
+        with self._step("an append has failed"):
+            part = self._part_of(table)
+            part.append(markers(part.table, keys))
+
+    def _part_of(self, table: str) -> PartWriter:
+        if table not in self._own:
+            self._own[table] = self._new_part(table)
+        return self._own[table]
+
     def append_parts(self, table: str, parts: Iterable[str]) -> None:
         """Adds the parts that `stage` gave, in any process."""
         with self._step("an append has failed"):
+            # In a table with a primary key, later rows win. So those that were appended before are listed before.
+            if (earlier := self._own.pop(table, None)) is not None:
+                self._parts.setdefault(table, []).append(earlier.finish())
             self._parts.setdefault(table, []).extend(
                 [Part.parse(text) for text in ([parts] if isinstance(parts, str) else parts)]
             )

@@ -85,6 +85,7 @@ class Outbox:
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
         self.table = pipeline.table.name
+        self.definition = pipeline.table
         self.name = f'stream "{pipeline.opened["name"]}" of {pipeline.table.name}'
         self.cursor: str | None = pipeline.opened.get("cursor")
         self.closed = self.fed_by_callbacks = False

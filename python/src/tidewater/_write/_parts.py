@@ -77,6 +77,7 @@ class PartWriter:
     """For one thread at a time. `token` is that of the only holder who may commit the part, or 0."""
 
     def __init__(self, session: Session, table: Table, fitter: Fitter, token: int) -> None:
+        self.table = table
         self.rows = 0
         self.batches = 0
         # It rises before each change, so an append that fails and leaves it alone has done no harm.

@@ -13,6 +13,7 @@ from .._values._batches import encode
 from .._values._fitting import Fitter, Rows
 from .._values._small_frames import as_dicts
 from . import _exits
+from ._markers import Keys, markers
 from ._outbox import Outbox
 
 _MAX_CURSOR_BYTES = 16 << 10
@@ -78,6 +79,14 @@ class Stream:
         elif not self._in_block and _exits.in_pool_worker():
             self._outbox.flush()
         return acknowledged
+
+    def delete_keys(self, keys: Keys, *, cursor: str | None = None) -> Future[int]:
+        """Deletes rows of a table with a primary key, in order with the stream's appends.
+
+        `keys` is a frame or a list. Each key is a dict, a tuple in the key's order, or the value of its only column.
+        If the table has a version column, each also needs a version, which comes last in a tuple.
+        """
+        return self.append(markers(self._outbox.definition, keys), cursor=cursor)
 
     def _take(self, rows: Rows, cursor: str | None) -> Future[int]:
         check_cursor(cursor)

@@ -17,6 +17,7 @@ from .._net._session import Session
 from .._read._results import Receipt
 from .._tables import Table
 from .._values._fitting import ArrowStream, OnRejected, Rows
+from ._markers import Keys, markers
 from ._parts import Part, PartWriter, fitter_for, start
 from ._stream import check_cursor
 
@@ -117,6 +118,10 @@ class Transaction:
                 raise
             self._unfinished = None
             self._refuse_if_ended_or(None)
+
+    def delete_keys(self, keys: Keys) -> None:
+        """Adds deletes to the next commit, in order with its rows. `keys` is as for `Stream.delete_keys`."""
+        self.append(markers(self._table, keys))
 
     def commit(
         self,
