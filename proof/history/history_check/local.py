@@ -75,6 +75,7 @@ def main() -> int:
             until_stopped=bool(options.every_fault or options.roll_from),
             batch_jobs=not options.upgrade_from,
             prunes=not options.upgrade_from,
+            keys=not (options.upgrade_from or options.roll_from),
             several_outputs=not (options.upgrade_from or options.roll_from),
             vault=LocalVault(cluster) if options.backups else None,
         )

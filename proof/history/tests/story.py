@@ -20,12 +20,17 @@ SMALL, STAGED, OUSTED = [6, 1, 1, 66], [7, 4, 4, 77], [8, 2, 2, 88]
 HOOKS = {"table": "web.hooks", "table_id": "hooks-id"}
 POSTED, OTHER_ROWS = [10, 2, 2, 100], [11, 1, 1, 110]
 PRUNED = {"table": "shop.orders", "table_id": "orders-id"}
+KEYED = {"table": "shop.stock", "table_id": "stock-id"}
 # The field 6 is renamed, the field 7 is dropped, and then its name is used again.
 FIELDS = [{"a": 6, "b": 7}, {"c": 6, "b": 7}, {"c": 6}, {"c": 6, "b": 8}]
 
 
 def survey(*ids: int, fields: dict[str, int] = FIELDS[0]) -> Json:
     return {"result": "survey", "groups": [{"fields": fields, "ids": list(ids)}]}
+
+
+def standing(*held: tuple[int, int, int]) -> Json:
+    return {"result": "standing", "rows": [[*row, False] for row in held]}
 
 
 def with_fields(*schemas: dict[str, int]) -> Json:
@@ -86,6 +91,7 @@ class Story(dict[str, Event]):
         self._change_columns()
         self._expire_rows()
         self._post_rows()
+        self._change_keys()
         self._restore()
         self._add("rule", "rule", {"rule": "gains_columns", "value": False}, {"value": False})
         self._add("recommit", "recommit", PRUNED, error("no_such_part"))
@@ -240,6 +246,19 @@ class Story(dict[str, Event]):
             row["at"] = dated.sent - age
         self._add("retention", "retention", PRUNED | {"keep_seconds": 32})
         self._survey("after the retention", survey(13, 32, 42, 53, 84, fields={"c": 6}))
+
+    def _change_keys(self) -> None:
+        """Write 30 sets the keys 1 and 2. Write 31 sets key 1 twice, and deletes key 2."""
+        self._add("keyed", "create_table", KEYED | {"primary_key": {"columns": ["id"]}}, {"result": "table"})
+        done = {"result": "done"}
+        self._add("keyed write", "keyed_write", KEYED | {"rows": [[1, 0, False], [2, 0, False], [30, 0, False]]}, done)
+        self._add("keyed scan", "keyed_read", KEYED, standing((1, 30, 0), (2, 30, 1), (30, 30, 2)))
+        later = [[1, 0, False], [1, 0, False], [2, 0, True], [31, 0, False]]
+        self._add("keyed update", "keyed_write", KEYED | {"rows": later}, done)
+        now = standing((1, 31, 1), (30, 30, 2), (31, 31, 3))
+        changes = {"rows": [[1, 31, 1, False], [2, 31, 2, True], [31, 31, 3, False]]}
+        ways = {"key": 2, "got": [], "count": 3, "stock": now["rows"], "changes": changes, "forgets": False}
+        self._add("keyed receipt", "keyed_read", KEYED, now | ways | {"earlier": self["keyed scan"].reply["rows"]})
 
     def _post_rows(self) -> None:
         self._add("create the hooks", "create_table", HOOKS, {"result": "table"})

@@ -23,6 +23,7 @@ from story import (
     receipt,
     rows,
     schema,
+    standing,
     survey,
     table,
     version,
@@ -53,6 +54,18 @@ def snapshot(index: int, **fields: object) -> Lie:
 
 def old_snapshot(index: int, **fields: object) -> Lie:
     return lambda story: story["old look-up"].reply["snapshots"][index].update(fields)
+
+
+def also_stands(*row: int) -> Lie:
+    return lambda story: story["keyed receipt"].reply["rows"].append([*row, False])
+
+
+def stands_first(*row: int) -> Lie:
+    return lambda story: story["keyed receipt"].reply["rows"].__setitem__(0, [*row, False])
+
+
+def changes(edit: Callable[[list[list[int]]], object]) -> Lie:
+    return lambda story: edit(story["keyed receipt"].reply["changes"]["rows"])
 
 
 def forgets(index: int) -> Lie:
@@ -282,6 +295,19 @@ LIES: list[tuple[str, str, Lie]] = [
     ("OnlyReusedNamesStopWriters", "one carries on", replies("rows under a reused name", {"result": "appended"})),
     ("ColumnChangesAreExact", "another is renamed", lambda story: story["rename"].request["change"].update(column="b")),
     ("FailuresAreExplicit", "a delete meets damage", replies("abandoned delete", error("corrupt"))),
+    ("KeyedReadsArePrefixes", "a keyed write is lost", replies("keyed scan", standing())),
+    ("KeyedReadsArePrefixes", "a write overtakes", says("keyed receipt", **standing((1, 31, 1), (31, 31, 3)))),
+    ("OneRowStandsForEachKey", "a key is lost", replies("keyed scan", standing((1, 30, 0), (30, 30, 2)))),
+    ("OneRowStandsForEachKey", "a key comes twice", also_stands(1, 31, 1)),
+    ("OneRowStandsForEachKey", "a deleted key is back", also_stands(2, 30, 1)),
+    ("OneRowStandsForEachKey", "an older write wins", stands_first(1, 30, 0)),
+    ("OneRowStandsForEachKey", "an earlier row of a batch wins", stands_first(1, 31, 0)),
+    ("ReceiptsAgreeOnKeys", "a count has a hidden row", says("keyed receipt", count=4)),
+    ("ReceiptsAgreeOnKeys", "get finds a deleted key", says("keyed receipt", got=[[2, 30, 1, False]])),
+    ("ReceiptsAgreeOnKeys", "a stock reader differs", says("keyed receipt", stock=[])),
+    ("ChangesKeepCopiesExact", "a delete is left out", changes(lambda rows: rows.pop(1))),
+    ("ChangesKeepCopiesExact", "an unchanged key is given", changes(lambda rows: rows.append([30, 30, 2, False]))),
+    ("ChangesKeepCopiesExact", "a good position is refused", says("keyed receipt", changes=error("bad_position"))),
 ]
 
 

@@ -9,6 +9,7 @@ from history_check.judge import (
     checkpoints,
     columns,
     history,
+    keys,
     posts,
     removals,
     repeats,
@@ -105,6 +106,12 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         columns.only_reused_names_stop_writers,
         columns.column_changes_are_exact,
     ],
+    "8. A table with a primary key has one row for each key": [
+        keys.keyed_reads_are_prefixes,
+        keys.one_row_stands_for_each_key,
+        keys.receipts_agree_on_keys,
+        keys.changes_keep_copies_exact,
+    ],
 }
 
 
@@ -188,6 +195,8 @@ def _coverage(facts: Facts) -> list[str]:
         "rows deleted": sum(event.reply["rows"] for event in facts.of("delete", "deleted")),
         "rows expired": _growth(facts, "expired_rows"),
         "replacements": sum(1 for event in facts.of("put", "appended") if event.request["picked"]),
+        "keyed writes": len(facts.of("keyed_write", "done")),
+        "keyed reads": len(facts.of("keyed_read", "standing")),
         "backups": len(facts.of("backup", "done")),
         "backups killed or put off": len(facts.of("backup")) - len(facts.of("backup", "done")),
         "restored clusters read": len({event.sent for event in facts.of("restored")}),

@@ -61,7 +61,14 @@ OF_PRUNED_TABLES = {
     "dry_run": {"deleted"},
     "change_table": {"table", "schema_conflict", "commit_forgotten"},
 }
-ANSWERS |= OF_PRUNED_TABLES
+OF_KEYED_TABLES = {
+    # A late copy of an open fences the writer, and a late copy of a write may be forgotten.
+    "keyed_copy": {"done", "stream_fenced", "transaction_fenced", "commit_forgotten"},
+    "keyed_read": {"standing"},
+    # A receipt may expire, and a change may come twice. `ChangesKeepCopiesExact` judges each `bad_position`.
+    "keyed_step": {"done", "standing", "bad_position", "schema_conflict", "commit_forgotten", "stream_fenced"},
+}
+ANSWERS |= OF_PRUNED_TABLES | OF_KEYED_TABLES
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these
 BACKLOG_SECONDS = 5  # in which the store works off the requests that a fault held up
 MOST_LATE_PER_FAULT = 10  # about what a node has in flight
@@ -148,7 +155,7 @@ def _is_allowed(event: Event) -> bool:
         return True  # a late copy, after good rows took its offset
     if event.request.get("forged") and event.outcome == "bad_ticket":
         return True
-    if event.outcome == "no_such_table" and event.kind in OF_PRUNED_TABLES:
+    if event.outcome == "no_such_table" and event.kind in OF_PRUNED_TABLES | OF_KEYED_TABLES:
         return True  # a late copy: `TablesExistUntilDropped` judges it
     if event.outcome in BROKEN or (event.outcome == "busy" and event.direct and event.kind in TRIGGERS):
         return False

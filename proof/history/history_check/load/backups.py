@@ -9,7 +9,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Protocol
 
-from history_check.load import checkpoints, reads
+from history_check.load import checkpoints, keyed, reads
 from history_check.load.client import Client
 from history_check.load.posts import Post, Poster
 from history_check.load.pruning.readers import surveyed
@@ -29,11 +29,18 @@ class Vault(Protocol):
 
 class Drill:
     def __init__(
-        self, client: Client, vault: Vault, poster: Poster, followed: Table, tables: list[Table], pruned: list[Table]
+        self,
+        client: Client,
+        vault: Vault,
+        poster: Poster,
+        followed: Table,
+        tables: list[Table],
+        pruned: list[Table],
+        keyed: list[Table],
     ) -> None:
         self._client, self._recorder, self._vault = client, client.recorder, vault
         self._poster = poster
-        self._followed, self._tables, self._pruned = followed, tables, pruned
+        self._followed, self._tables, self._pruned, self._keyed = followed, tables, pruned, keyed
 
     def run(self) -> None:
         """What the new cluster holds is recorded with the times of its backup, as a read of the old one."""
@@ -56,6 +63,9 @@ class Drill:
                 reply = _ask(wire, table.name, "scan", {"base_only": False}, surveyed)
                 request = table.request("restore", base_only=False, read=self._recorder.now())
                 self._recorder.write(replace(backup, request=request, reply=reply))
+            for table in self._keyed:
+                reply, request = _ask(wire, table.name, "scan", {}, keyed.scanned), table.request("scan", restored=True)
+                self._recorder.write(replace(backup, kind="keyed_read", request=request, reply=reply))
 
     def _take_a_position(self) -> Json:
         """With the rows that it stands for. A receipt may expire before it is read."""

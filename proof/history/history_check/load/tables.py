@@ -20,6 +20,7 @@ class Table:
     partition_by: list[str] = field(default_factory=list)
     most_noise_bytes: int = 0  # if set, each row's text is up to this much that cannot be compressed
     gains_columns: bool = False
+    primary_key: Json | None = None
     id: str = field(default_factory=lambda: str(uuid.uuid4()))
     schemas: list[Json] = field(default_factory=lambda: [{"type": "struct", "fields": FIRST_FIELDS}])
 
@@ -27,9 +28,9 @@ class Table:
         return {"op": op, "table": self.name, "table_id": self.id, **fields}
 
     def creation(self) -> Json:
-        return self.request(
-            "create_table", schema=self.schemas[0], tablets=self.tablets, partition_by=self.partition_by
-        )
+        layout = {"tablets": self.tablets, "partition_by": self.partition_by}
+        key = {"primary_key": self.primary_key} if self.primary_key else {}
+        return self.request("create_table", schema=self.schemas[0], **layout, **key)
 
     def tablet_of(self, stream: str) -> int:
         mixed = zlib.crc32(stream.encode())

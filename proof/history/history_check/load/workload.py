@@ -14,6 +14,7 @@ from history_check.load.actors import Actors
 from history_check.load.backups import Drill, Vault
 from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
+from history_check.load.keyed import KeyedTables
 from history_check.load.posts import Poster
 from history_check.load.pruning.run import Pruning
 from history_check.load.rows import next_batch_id
@@ -66,6 +67,7 @@ class Load:
     batch_jobs: bool = True  # an older build has no positions, transactions or posts
     prunes: bool = True  # nor can it remove rows or columns
     several_outputs: bool = True  # nor run a job with several outputs
+    keys: bool = True  # nor make a table with a primary key
     vault: Vault | None = None
 
 
@@ -102,6 +104,8 @@ class Workload:
         self._pruning = Pruning(client, self._namespace, self._versions) if load.prunes else None
         self._several = SeveralOutputs(client, f"{self._namespace}_job") if load.several_outputs else None
         self._pruned = self._pruning.tables if self._pruning else []
+        self._keys = KeyedTables(client, self._namespace, self._versions) if load.keys else None
+        self._keyed = self._keys.tables if self._keys else []
         self._poster = Poster(client, [*self._busy, self._unhurried])
         self._large_job = ByLibrary(client)
         self._recycled = self._table("recycled", 2)
@@ -126,7 +130,7 @@ class Workload:
             reader=self._versions.describe(),
             **vars(terms),
         )
-        for table in [*self._all(), *self._pruned, *self._ruled]:
+        for table in [*self._all(), *self._pruned, *self._keyed, *self._ruled]:
             self._actors.start(f"creating {table.name}", partial(tables.create, client, table))
         if self._several:
             self._actors.start("creating a job's tables", self._several.create)
@@ -144,6 +148,8 @@ class Workload:
             self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
         if self._pruning:
             self._pruning.conclude(self._actors)
+        if self._keys:
+            self._keys.conclude(self._actors)
         if self._several:
             self._actors.start("the last run of a job", self._several.conclude)
         self._actors.start("a merge that nobody waits for", self._walk_away)
@@ -180,7 +186,9 @@ class Workload:
             slow.start("a flood", partial(flood.run, self._client, flood.Plan(namespace, breaks, settle_seconds)))
         if self._load.vault:
             lasting = [table for table in self._all() if table.name != self._recycled.name]
-            drill = Drill(self._client, self._load.vault, self._poster, self._busy[-1], lasting, self._pruned)
+            drill = Drill(
+                self._client, self._load.vault, self._poster, self._busy[-1], lasting, self._pruned, self._keyed
+            )
             slow.repeat("backups and restores", 1, 10, drill.run)
         return slow
 
@@ -217,6 +225,8 @@ class Workload:
             self._actors.repeat("posts", 3, 0.5, self._poster.post)
         if self._pruning:
             self._pruning.start(self._actors)
+        if self._keys:
+            self._keys.start(self._actors)
         if self._several:
             self._several.start(self._actors)
         for table in self._ruled:
@@ -452,7 +462,7 @@ class Workload:
     def _drop_all(self) -> None:
         if self._several:
             self._several.drop()
-        for table in [*self._all(), *self._pruned, *self._ruled, self._abandoned]:
+        for table in [*self._all(), *self._pruned, *self._keyed, *self._ruled, self._abandoned]:
             self._client.call(table.request("drop_table"))
 
     def _await_empty(self, store: OwnStore, spare_seconds: float) -> None:
