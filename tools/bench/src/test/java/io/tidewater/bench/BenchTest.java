@@ -104,6 +104,23 @@ class BenchTest {
     }
 
     @Test
+    void tablesWithKeysEqualAPlainMapThroughAKill() throws IOException {
+        Path workload = write("""
+                'duration_s': 5, 'nodes': 2, 'rows_per_s': 600,
+                'checkpoints': [{'at_s': 0.5, 'every_s': 0.5, 'count': 6, 'pick': 'distinct', 'read': {'share': 0.5, 'columns': 'all'}}],
+                'reads': [{'per_s': 6, 'pick': 'uniform', 'columns': 'all'}, {'per_s': 3, 'pick': 'uniform', 'last_s': 1}],
+                'faults': [{'at_s': 2.1, 'kind': 'kill', 'node': 'owner:events', 'for_s': 0.5}]""", Workloads.EVERY_COLUMN + """
+                , 'tables': 6, 'key': {'one_in': 3, 'count': 200, 'deletes': 0.2}, 'past': {'days': 2, 'rows': 150, 'commits': 1},
+                'jobs': {'count': 3, 'flush_ms': 200, 'writers_per_table': 2}""");
+
+        Report report = Bench.run(BenchOptions.builder(workload).nodeCores(0).build(), _ -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.rowsAcknowledged()).isEqualTo(report.rowsOffered());
+        assertThat(report.checks().snapshots()).isPositive();
+    }
+
+    @Test
     void everyRowSurvivesSlowProcessesBadLinksAndNodesThatComeAndGo() throws IOException {
         Path workload = write("""
                 'duration_s': 3, 'nodes': 2, 'rows_per_s': 200, 'faults': [

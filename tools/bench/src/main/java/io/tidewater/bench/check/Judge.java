@@ -5,6 +5,7 @@ import io.tidewater.bench.check.Findings.Kind;
 import io.tidewater.bench.check.Ledger.Moment;
 import io.tidewater.bench.history.RowIds;
 import io.tidewater.bench.history.Sighting;
+import io.tidewater.bench.plan.Keys;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Stream;
 import io.tidewater.bench.plan.Table;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Compares what a read found with what had been acknowledged before it. Thread-safe. */
@@ -42,11 +44,20 @@ final class Judge {
         judgeRead(claim, found);
         Map<String, StreamState> byName =
                 restored.stream().collect(Collectors.toMap(StreamState::name, state -> state));
+        Keys keys = plan.keysOf(claim.table);
+        boolean keyed = keys != null;
+        if (keys != null) {
+            ToLongFunction<Stream> offsets = stream -> byName.containsKey(stream.name())
+                    ? byName.get(stream.name()).nextOffset()
+                    : 0;
+            differences(claim, mapOf(claim, keys, found.ids(), offsets, offsets))
+                    .ifPresent(other -> findings.add(Kind.WRONG, other.rows, other.description));
+        }
         for (Stream stream : plan.streamsOf(claim.table)) {
             StreamState state = byName.get(stream.name());
             long offset = state == null ? 0 : state.nextOffset();
             String cursor = state == null ? null : state.cursor();
-            long before = found.ids().countIn(stream.rowId(0), stream.rowId(offset));
+            long before = keyed ? offset : found.ids().countIn(stream.rowId(0), stream.rowId(offset));
             long beyond = found.ids().countIn(stream.rowId(offset), stream.rowId(stream.totalRows()));
             String mismatch = about(
                     claim,
@@ -72,8 +83,7 @@ final class Judge {
                 .sum();
         int pastRows = claim.table.pastRows();
         long past = ids.countIn(-pastRows, 0);
-        // A read of recent rows leaves the whole past out.
-        long missing = past > 0 || claim.bound.equals(Moment.END) ? pastRows - past : 0;
+        long missing = owesPast(claim, ids) && plan.keysOf(claim.table) == null ? pastRows - past : 0;
         findings.add(Kind.LOST, missing, about(claim, "lacks " + missing + " rows of its past"));
         long strangers = ids.count() - offered - past;
         findings.add(Kind.DUPLICATED, ids.repeats(), about(claim, "repeats " + ids.repeats() + " rows"));
@@ -84,7 +94,42 @@ final class Judge {
                 about(claim, "has wrong values in " + found.wrongRows() + " rows, such as " + found.firstWrong()));
     }
 
+    /** A read of recent rows leaves the whole past out. */
+    private static boolean owesPast(Claim claim, RowIds ids) {
+        return ids.countIn(-claim.table.pastRows(), 0) > 0 || claim.bound.equals(Moment.END);
+    }
+
+    /** After the table's past, and then between so many and so many rows of each stream. */
+    private KeyedMap mapOf(
+            Claim claim, Keys keys, RowIds ids, ToLongFunction<Stream> least, ToLongFunction<Stream> most) {
+        var map = new KeyedMap(keys, ids);
+        map.applyPast(owesPast(claim, ids) ? claim.table.pastRows() : 0);
+        for (Stream stream : plan.streamsOf(claim.table)) {
+            map.applyPrefix(
+                    stream,
+                    stream.rowsDueBefore(claim.sinceMicros),
+                    least.applyAsLong(stream),
+                    most.applyAsLong(stream));
+        }
+        return map;
+    }
+
+    private static Optional<Shortfall> differences(Claim claim, KeyedMap map) {
+        String other = "has the wrong row for " + map.differences() + " keys, such as " + map.firstDifference();
+        return map.differences() == 0
+                ? Optional.empty()
+                : Optional.of(new Shortfall(map.differences(), about(claim, other)));
+    }
+
     private Optional<Shortfall> shortfall(Claim claim, RowIds ids) {
+        Keys keys = plan.keysOf(claim.table);
+        if (keys != null) {
+            KeyedMap map = mapOf(
+                    claim, keys, ids, stream -> ledger.acknowledgedBefore(stream, claim.bound), Stream::totalRows);
+            findings.add(
+                    Kind.DUPLICATED, map.doubled(), about(claim, "has a second row for " + map.doubled() + " keys"));
+            return differences(claim, map);
+        }
         long missing = 0;
         long first = 0;
         for (Stream stream : plan.streamsOf(claim.table)) {

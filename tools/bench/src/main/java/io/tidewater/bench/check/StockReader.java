@@ -5,11 +5,15 @@ import io.tidewater.bench.history.RowIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
@@ -18,6 +22,7 @@ import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -26,7 +31,7 @@ import org.apache.iceberg.parquet.Parquet;
 
 /**
  * Reads the row ids of a receipt's snapshot with Iceberg's own planner and Parquet reader, and none of Tidewater's.
- * Data files never change, so one that many snapshots share is read once. Thread-safe.
+ * Data files never change, so one without deletes is read once for all snapshots. Thread-safe.
  */
 final class StockReader {
     private static final MetricsReporter SILENT = _ -> {};
@@ -52,17 +57,14 @@ final class StockReader {
         }
         try (CloseableIterable<FileScanTask> tasks =
                 table.newScan().useSnapshot(receipt.snapshotId()).planFiles()) {
-            var locations = new ArrayList<String>();
-            for (FileScanTask task : tasks) {
-                if (!task.deletes().isEmpty()) {
-                    throw new IllegalStateException("an append-only table has delete files");
-                }
-                locations.add(task.file().location());
-            }
-            locations.stream()
+            var planned = new ArrayList<FileScanTask>();
+            tasks.forEach(planned::add);
+            planned.stream()
                     .gather(Gatherers.mapConcurrent(
                             FILES_AT_ONCE,
-                            location -> files.computeIfAbsent(location, file -> readFile(file, idsOnly))))
+                            task -> task.deletes().isEmpty()
+                                    ? files.computeIfAbsent(task.file().location(), _ -> readFile(task, idsOnly))
+                                    : readFile(task, idsOnly)))
                     .forEach(ids::addAll);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -70,18 +72,36 @@ final class StockReader {
         return ids.build();
     }
 
-    private RowIds readFile(String location, Schema idsOnly) {
+    private RowIds readFile(FileScanTask task, Schema idsOnly) {
+        String location = task.file().location();
+        var deleted = new BitSet();
+        for (DeleteFile deletes : task.deletes()) {
+            forEachRow(deletes.location(), DeleteSchemaUtil.pathPosSchema(), row -> {
+                if (location.equals(row.get(0, String.class))) {
+                    deleted.set(Math.toIntExact(row.get(1, Long.class)));
+                }
+            });
+        }
         var ids = new RowIds.Builder();
+        var position = new AtomicInteger();
+        forEachRow(location, idsOnly, row -> {
+            if (!deleted.get(position.getAndIncrement())) {
+                ids.add(row.get(0, Long.class));
+            }
+        });
+        return ids.build();
+    }
+
+    private void forEachRow(String location, Schema columns, Consumer<Record> take) {
         try (CloseableIterable<Record> rows = Parquet.read(io.newInputFile(location))
-                .project(idsOnly)
-                .createReaderFunc(stored -> GenericParquetReaders.buildReader(idsOnly, stored))
+                .project(columns)
+                .createReaderFunc(stored -> GenericParquetReaders.buildReader(columns, stored))
                 .reuseContainers()
                 .build()) {
-            rows.forEach(row -> ids.add(row.get(0, Long.class)));
+            rows.forEach(take);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return ids.build();
     }
 
     private record ReadOnlyIo(Function<String, byte[]> objects) implements FileIO {

@@ -1,15 +1,24 @@
 package io.tidewater.bench.data;
 
+import io.tidewater.api.rows.Column;
+import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.PrimaryKey;
+import io.tidewater.bench.plan.Keys;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Stream;
+import io.tidewater.bench.plan.Table;
 import io.tidewater.bench.workload.ColumnSpec;
 import io.tidewater.bench.workload.Workload.Group;
 import io.tidewater.bench.workload.Workload.Past;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +32,7 @@ public final class RowMaker {
     private final Schema schema;
     private final @Nullable Past past;
     private final List<ColumnMaker> columns;
+    private final @Nullable Keys keys;
 
     public RowMaker(Plan plan, Group group) {
         this.plan = plan;
@@ -30,6 +40,28 @@ public final class RowMaker {
         this.schema = ColumnSpec.schemaOf(group.columns());
         this.columns =
                 ColumnMaker.makersOf(group.columns(), plan.dice().of("column").of(group.name()));
+        this.keys = null;
+    }
+
+    private RowMaker(RowMaker plain, Keys keys) {
+        this.plan = plain.plan;
+        this.past = plain.past;
+        this.columns = plain.columns;
+        this.keys = keys;
+        var optional = new Schema(plain.schema.fields().stream()
+                .map(field -> new Field(field.id(), field.name(), field.type(), false))
+                .toList());
+        this.schema = PrimaryKey.of(Keys.COLUMN).complete(optional.addColumn(Keys.COLUMN, Type.LONG));
+    }
+
+    /** The maker for one of the group's tables. */
+    public RowMaker of(Table table) {
+        Keys own = plan.keysOf(table);
+        return own == null ? this : new RowMaker(this, own);
+    }
+
+    public PrimaryKey.@Nullable ByName primaryKey() {
+        return keys == null ? null : PrimaryKey.of(Keys.COLUMN);
     }
 
     /** The {@code due_at} of the rows that are flushed at this time. */
@@ -79,6 +111,19 @@ public final class RowMaker {
 
     private RowBatch make(long[] rowIds, long[] dueMicros) {
         var slots = new Slots(rowIds, rowIds, dueMicros);
-        return new RowBatch(schema, rowIds.length, ColumnMaker.makeAll(columns, slots, null));
+        List<Column> made = ColumnMaker.makeAll(columns, slots, null);
+        return new RowBatch(schema, rowIds.length, keys == null ? made : withKeys(made, keys, rowIds));
+    }
+
+    private List<Column> withKeys(List<Column> others, Keys keys, long[] rowIds) {
+        var key = new ColumnBuilder(schema.field(Keys.COLUMN));
+        var deletes = new ColumnBuilder(schema.field(PrimaryKey.DELETE_COLUMN));
+        for (long rowId : rowIds) {
+            key.appendLong(keys.keyOf(rowId));
+            deletes.appendBoolean(keys.deletes(rowId));
+        }
+        var all = new ArrayList<>(others);
+        Collections.addAll(all, key.build(), deletes.build());
+        return all;
     }
 }

@@ -31,10 +31,12 @@ public record RowIds(long[] starts, long[] ends, long repeats) {
 
     public RowIds where(LongPredicate wanted) {
         var kept = new Builder();
-        for (int run = 0; run < starts.length; run++) {
-            LongStream.range(starts[run], ends[run]).filter(wanted).forEach(kept::add);
-        }
+        stream().filter(wanted).forEach(kept::add);
         return kept.build();
+    }
+
+    public LongStream stream() {
+        return IntStream.range(0, starts.length).boxed().flatMapToLong(run -> LongStream.range(starts[run], ends[run]));
     }
 
     public long count() {

@@ -35,7 +35,7 @@ record Ageing(Tidewater client, Dataset dataset) {
                         .open(definitions.apply(table), STREAM, StreamOptions.defaults())
                         .thenApply(writer ->
                                 new Aged(table, requireNonNull(table.group().past()), writer)));
-        InFlight.map(all, TABLES_AT_ONCE, each -> commit(each, 0, each.past.days(), each.past.leastRows()));
+        InFlight.map(all, TABLES_AT_ONCE, each -> commit(each, 0, each.past.rows(), each.past.leastRows()));
         if (!all.isEmpty()) {
             awaitIdleWorkers();
         }

@@ -56,7 +56,7 @@ final class Dataset {
     }
 
     RowMaker makerOf(Table table) {
-        return Objects.requireNonNull(makers.get(table.group().name()));
+        return Objects.requireNonNull(makers.get(table.group().name())).of(table);
     }
 
     Inspection read(Tidewater client, Read read, boolean baseOnly, Reader reader) throws InterruptedException {

@@ -60,7 +60,11 @@ final class Rehearsal {
                 real.workers(),
                 real.blobProfile(),
                 Math.min(real.rowsPerSecond(), MAX_ROWS_PER_SECOND),
-                real.groups().stream().limit(4).map(Rehearsal::miniature).toList(),
+                real.groups().stream()
+                        .limit(4)
+                        .map(group ->
+                                miniature(group, real.checkpoints().stream().anyMatch(burst -> burst.commit() != null)))
+                        .toList(),
                 List.of(),
                 List.of(new Burst(
                         schedule,
@@ -80,7 +84,8 @@ final class Rehearsal {
                 List.of());
     }
 
-    private static Group miniature(Group real) {
+    /** Its batch jobs pick any table, and take none with a primary key. */
+    private static Group miniature(Group real, boolean commits) {
         Jobs jobs = real.jobs();
         return new Group(
                 real.name(),
@@ -99,6 +104,7 @@ final class Rehearsal {
                                 false,
                                 jobs.maxBatchRows(),
                                 List.of()),
-                null);
+                null,
+                commits ? null : real.key());
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.bench.data.RowMaker;
 import io.tidewater.bench.plan.Job;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Stream;
@@ -68,13 +69,15 @@ final class Setup {
     }
 
     private CompletableFuture<Reply.Table> create(Tidewater client, Table table) {
+        RowMaker maker = dataset.makerOf(table);
         return client.async()
                 .tables()
                 .create(
                         dataset.nameOf(table),
-                        dataset.makerOf(table).schema(),
-                        table.group().tablets(),
-                        table.group().partitionBy());
+                        maker.schema(),
+                        maker.primaryKey() == null ? table.group().tablets() : 1,
+                        table.group().partitionBy(),
+                        maker.primaryKey());
     }
 
     private CompletableFuture<IngestJob.Ready> open(Job job) {

@@ -26,6 +26,10 @@ public final class Plan {
         workload.groups().forEach(this::addGroup);
         this.arrivals = Arrival.all(this);
         this.reads = Read.background(this);
+        if (inputs().stream().anyMatch(input -> keysOf(input) != null)) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "a burst with \"commit\" must pick from a group that has no \"key\"");
+        }
     }
 
     private void addGroup(Group group) {
@@ -88,6 +92,12 @@ public final class Plan {
 
     public List<Table> tables() {
         return tables;
+    }
+
+    /** Absent unless the table has a primary key. */
+    public @Nullable Keys keysOf(Table table) {
+        Workload.Key key = table.group().key();
+        return key == null || table.number() % key.oneIn() != 0 ? null : new Keys(table, key, dice.of("key"));
     }
 
     /** The tables of one group, or of all. */

@@ -35,20 +35,30 @@ public record Workload(
             List<ColumnSpec> columns,
             List<String> partitionBy,
             @Nullable Jobs jobs,
-            @Nullable Past past) {}
+            @Nullable Past past,
+            @Nullable Key key) {}
 
     /**
-     * What a group's tables hold before time 0: a first commit with one row for each of so many days, and then commits of one row on the
-     * last of them. The rows have the ids -1, -2 and so on.
+     * Gives one in so many of a group's tables a primary key.
      *
+     * @param count how many different keys each of them has
+     * @param deletes the share of rows that delete their key
+     */
+    public record Key(int oneIn, int count, double deletes) {}
+
+    /**
+     * What a group's tables hold before time 0: a first commit with a row for each of so many days and any others on the last, and then
+     * commits of one row on that day. The rows have the ids -1, -2 and so on.
+     *
+     * @param rows those of the first commit
      * @param commits the fewest that a table has after its first
      */
-    public record Past(int days, int commits) {
+    public record Past(int days, int rows, int commits) {
         /** The usual number of commits between two rounds of maintenance. Tables start at every stage between them. */
         public static final int STAGES = 13;
 
         public int leastRows() {
-            return days + commits;
+            return rows + commits;
         }
 
         public static long rowId(int row) {

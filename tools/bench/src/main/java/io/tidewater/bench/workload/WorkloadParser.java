@@ -88,7 +88,7 @@ final class WorkloadParser {
     }
 
     private Group group(Entry entry) {
-        entry.allowing("name tables tablets share skew columns partition_by jobs past");
+        entry.allowing("name tables tablets share skew columns partition_by jobs past key");
         String name = entry.get("name").text();
         int tables = entry.get("tables").count(MAX_ITEMS);
         try {
@@ -103,7 +103,7 @@ final class WorkloadParser {
         if (share == 0 && entry.find("jobs").isPresent()) {
             throw entry.refusal("has jobs, but its share is 0");
         }
-        return new Group(
+        var group = new Group(
                 name,
                 tables,
                 entry.find("tablets").map(tablets -> tablets.count(100_000)).orElse(1),
@@ -112,13 +112,31 @@ final class WorkloadParser {
                 ColumnParser.tableColumns(entry.get("columns")),
                 entry.eachOf("partition_by", Entry::text),
                 share == 0 ? null : jobs(entry.get("jobs")),
-                entry.find("past").map(WorkloadParser::past).orElse(null));
+                entry.find("past").map(WorkloadParser::past).orElse(null),
+                entry.find("key").map(WorkloadParser::key).orElse(null));
+        if (group.key() != null
+                && group.jobs() != null
+                && group.key().count() < group.jobs().writersPerTable()) {
+            throw entry.get("key").refusal("needs a key for each writer of a table");
+        }
+        return group;
+    }
+
+    private static Workload.Key key(Entry entry) {
+        entry.allowing("one_in count deletes");
+        return new Workload.Key(
+                entry.find("one_in").map(each -> each.count(MAX_ITEMS)).orElse(1),
+                entry.get("count").count(MAX_ITEMS),
+                entry.find("deletes").map(Entry::share).orElse(0.0));
     }
 
     private static Workload.Past past(Entry entry) {
-        entry.allowing("days commits");
+        entry.allowing("days rows commits");
+        int days = entry.get("days").count(1000);
         return new Workload.Past(
-                entry.get("days").count(1000), entry.get("commits").count(100_000));
+                days,
+                entry.find("rows").map(rows -> (int) rows.whole(days, 100_000)).orElse(days),
+                entry.get("commits").count(100_000));
     }
 
     private Jobs jobs(Entry entry) {

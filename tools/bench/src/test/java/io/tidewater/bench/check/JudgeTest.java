@@ -15,7 +15,10 @@ import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Table;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +98,36 @@ class JudgeTest {
         assertThat(List.of(Kind.LOST, Kind.WRONG)).map(findings::count).containsExactly(6L, 2L);
     }
 
+    @Test
+    void aTableWithAKeyMustEqualTheMapOfSomePrefixThatHoldsTheAcknowledgedRows() {
+        Plan keyed = Workloads.plan(
+                "'rows_per_s': 10",
+                "'tables': 1, 'key': {'count': 8, 'deletes': 0.3}, 'jobs': {'count': 1, 'flush_ms': 1000, 'aligned': true}");
+        Table table = keyed.tables().getFirst();
+        var last = new Claim("it", table, Moment.END, 0);
+        var ofKeys = new Judge(keyed, ledger(), findings);
+        IntFunction<List<Long>> standing = prefix -> {
+            var map = new HashMap<Integer, Long>();
+            LongStream.range(0, prefix)
+                    .forEach(id -> map.put(keyed.keysOf(table).keyOf(id), id));
+            return map.values().stream()
+                    .filter(id -> !keyed.keysOf(table).deletes(id))
+                    .toList();
+        };
+        IntStream.rangeClosed(20, 100).forEach(prefix -> ofKeys.judgeRead(last, rows(standing.apply(prefix))));
+        ofKeys.judgeRestored(last, rows(standing.apply(30)), streamAt(30, "30"));
+        assertThat(findings.descriptions()).isEmpty();
+
+        ofKeys.judgeBase(last, rows(standing.apply(10)));
+        ofKeys.judgeBase(
+                last, rows(standing.apply(100).subList(1, standing.apply(100).size() - 1)));
+        assertThat(findings.count(Kind.FALSE_CHECKPOINT)).isEqualTo(2);
+        ofKeys.judgeRestored(last, rows(standing.apply(30)), streamAt(20, "20"));
+        assertThat(findings.count(Kind.WRONG)).isPositive();
+        ofKeys.judgeRead(last, rows(0, 20));
+        assertThat(findings.count(Kind.DUPLICATED)).isGreaterThanOrEqualTo(12);
+    }
+
     private static List<StreamState> streamAt(long offset, String cursor) {
         return List.of(new StreamState("stream-0", 1, offset, cursor, 0));
     }
@@ -113,8 +146,12 @@ class JudgeTest {
     }
 
     private static Sighting rows(long from, long to) {
+        return rows(LongStream.range(from, to).boxed().toList());
+    }
+
+    private static Sighting rows(List<Long> found) {
         var ids = new RowIds.Builder();
-        LongStream.range(from, to).forEach(ids::add);
+        found.forEach(ids::add);
         return new Sighting(ids.build(), 0, null);
     }
 }
