@@ -10,6 +10,7 @@ import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.lake.keys.KeyHistory;
@@ -74,6 +75,17 @@ class KeysTest {
 
         assertThat(table.store.dataReads()).hasSize(2);
         assertRows("1=1", "3=2", "10=1", "12=1", "20=2", "22=1");
+    }
+
+    @Test
+    void theCachesCountInTheNodesMemoryFromTheirFirstUse() {
+        MemoryPool pool = MemoryPool.of(0);
+        table.lake.primaryKeys().countCachesIn(pool);
+        assertThat(pool.heldBytes()).isZero();
+
+        append("1=1");
+
+        assertThat(pool.heldBytes()).isPositive();
     }
 
     @Test

@@ -246,6 +246,7 @@ public final class NodeServer implements AutoCloseable {
                 .with(writtenPositions);
         lake.followLevel(env.level()::current);
         lake.primaryKeys().leaseFrom(memory.pool(MemoryUse.KEYS));
+        lake.primaryKeys().countCachesIn(memory.pool(MemoryUse.KEY_CACHES));
         lake.primaryKeys()
                 .spillTo(own(new KeyDisk(directory.resolve("keys"), () -> settings.get(Options.CACHE_SIZE) / 4)));
         node = new Node(address, settings.protocol(), memory, env);

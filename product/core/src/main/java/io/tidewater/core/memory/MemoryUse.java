@@ -32,6 +32,8 @@ public enum MemoryUse {
     SCANS(1 / 4.0),
     /** The hash tables of commits to tables with a primary key, and the keys that they are scanning. */
     KEYS(1 / 4.0),
+    /** The caches of those tables' keys and delete files. They count as full from the node's first such table. */
+    KEY_CACHES(0),
     /** The caches of metadata and of new files. They count as full from the start. */
     CACHES(0),
     METADATA_WORK(1 / 4.0);
@@ -63,6 +65,7 @@ public enum MemoryUse {
             case READ_AHEAD -> sizes.rows() / 16;
             case REQUESTS, ALLOWANCES, RELAYED -> sizes.requests();
             case CACHES -> 2 * sizes.metadata();
+            case KEY_CACHES -> sizes.metadata();
             case SCANS -> sizes.heap() / 4;
             case PEER_CALLS -> Math.min(256 << 20, sizes.heap() / 4);
             case BINDINGS, KEYS -> sizes.heap() / 8;

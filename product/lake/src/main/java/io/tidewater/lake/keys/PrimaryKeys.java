@@ -48,7 +48,9 @@ public final class PrimaryKeys {
 
     private final VersionCache parents;
     private final DeleteEdits.Tools lake;
+    private final long cacheBytes;
     private volatile Resolver.Resources resolving;
+    private volatile MemoryPool cached = MemoryPool.of(0);
 
     /** @param executor reads and scans keys and writes delete files, a file at a time */
     public PrimaryKeys(
@@ -61,6 +63,7 @@ public final class PrimaryKeys {
         var deletes = new DeleteReader(store, executor, cacheBytes / 8);
         var keys = new KeyCache(store, executor, cacheBytes / 4 * 3);
         this.parents = parents;
+        this.cacheBytes = cacheBytes;
         this.lake = new DeleteEdits.Tools(
                 store,
                 manifests,
@@ -83,12 +86,18 @@ public final class PrimaryKeys {
         resolving = new Resolver.Resources(lake.keys(), memory, resolving.executor());
     }
 
+    /** The caches count as full in this pool once they are first used, so a node without such tables keeps that memory. */
+    public void countCachesIn(MemoryPool pool) {
+        cached = pool;
+    }
+
     /**
      * Takes the keys of the files that a pass has just made, on the pass's thread. Their version is built while they are still being
      * stored. If they have been forgotten by then, that version fails, and the merge is published by the next.
      */
     public void handOver(TableDefinition table, Lake.Encoded step) {
         if (table.primaryKey() != null) {
+            cached.holds(cacheBytes);
             KeyColumns columns = KeyColumns.of(table);
             for (int i = 0; i < step.files().size(); i++) {
                 lake.keys()
@@ -102,6 +111,9 @@ public final class PrimaryKeys {
     }
 
     public CompletableFuture<DeleteIndex> deletesOf(List<Manifest> deleteManifests) {
+        if (!deleteManifests.isEmpty()) {
+            cached.holds(cacheBytes);
+        }
         return lake.deletes().indexOf(deleteManifests);
     }
 
@@ -185,6 +197,7 @@ public final class PrimaryKeys {
         if (table.primaryKey() == null) {
             return Futures.completed(StandingRows.ALL);
         }
+        cached.holds(cacheBytes);
         long expired = KeyHistory.in(version.parseMetadata().properties())
                 .expiredThrough(surelyMillis, table.rules().keepDeletes());
         return lake.versions()
@@ -281,6 +294,7 @@ public final class PrimaryKeys {
     }
 
     private CompletableFuture<KeyedVersion> open(TableDefinition table, BaseTable base) {
+        cached.holds(cacheBytes);
         return base.manifestListKey() == null
                 ? lake.versions().open(table, List.of(), List.of())
                 : parents.fetch(base)

@@ -75,7 +75,7 @@ public final class Options {
             "metadata-memory",
             Kind.SIZE,
             "",
-            "The cache of Iceberg metadata. A second cache of this size keeps new files for 5 s, for scans. Unset, a 32nd of the heap.");
+            "The cache of Iceberg metadata. A second cache of this size keeps new files for 5 s, for scans, and a third the keys of tables with a primary key. Unset, a 32nd of the heap.");
     public static final Setting<Duration> HISTORY = add(
             "history",
             Kind.DURATION,
