@@ -10,6 +10,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.keys.KeyHistory;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.store.MissingObjectException;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +113,16 @@ public final class WholeHistory {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
         TimeTravelGuard guard = reader == ReaderLibrary.PYICEBERG ? TimeTravelGuard.of(table) : TimeTravelGuard.NONE;
-        Run newest = Run.of(
-                table.snapshots().stream().map(WholeHistory::parseable).toList(), guard, table.currentSnapshot());
+        Snapshot tripwire = reader == ReaderLibrary.JAVA
+                        && KeyHistory.keyIn(table.properties()).isPresent()
+                ? table.snapshots().getLast().tripwire()
+                : null;
+        var snapshots = new ArrayList<>(
+                table.snapshots().stream().map(WholeHistory::parseable).toList());
+        if (tripwire != null) {
+            snapshots.add(snapshots.removeLast().after(tripwire));
+        }
+        Run newest = Run.of(snapshots, guard, table.currentSnapshot());
         return Futures.all(SegmentRef.allIn(table).stream()
                         .map(segment -> fetch(new Served(segment.key(), guard), lost))
                         .toList())
@@ -124,10 +134,19 @@ public final class WholeHistory {
                     return join(
                             table,
                             runs,
-                            onlyCurrent
-                                    ? List.of(Run.of(
-                                            List.of(table.snapshots().getLast()), guard, table.currentSnapshot()))
-                                    : runs);
+                            Stream.concat(
+                                            Stream.ofNullable(tripwire).map(only -> Run.of(List.of(only), guard, null)),
+                                            onlyCurrent
+                                                    ? Stream.of(Run.of(
+                                                            List.of(
+                                                                    tripwire == null
+                                                                            ? table.snapshots()
+                                                                                    .getLast()
+                                                                            : snapshots.getLast()),
+                                                            guard,
+                                                            table.currentSnapshot()))
+                                                    : runs.stream())
+                                    .toList());
                 });
     }
 

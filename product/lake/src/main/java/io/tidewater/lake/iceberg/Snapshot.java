@@ -57,6 +57,21 @@ public record Snapshot(
                 schemaId);
     }
 
+    /**
+     * A parent for this snapshot of a table with a primary key: an append that no reader can open. An incremental scan that has no start
+     * passes over overwrites in silence, and would find no rows. It walks back to this one, and fails.
+     */
+    public Snapshot tripwire() {
+        return new Snapshot(
+                sequenceNumber - 1,
+                SnapshotIds.unseenBefore(snapshotId),
+                null,
+                timestampMs,
+                Map.of("operation", "append"),
+                "follow-a-table-with-a-primary-key-by-a-scan-of-changes://" + manifestList,
+                schemaId);
+    }
+
     public Snapshot inSchema(int otherId) {
         return new Snapshot(sequenceNumber, snapshotId, parentSnapshotId, timestampMs, summary, manifestList, otherId);
     }
