@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import uuid
 from collections.abc import Iterator
 from typing import Any
 
@@ -16,20 +15,15 @@ from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
 
 from frail import FrailCluster
-from harness import CLEAN_ENV, SPARK_ENV, iceberg_jars, wait_until
+from harness import SPARK_ENV, iceberg_jars, wait_until
 from repairs import NO_PACKS, delete, stop_nodes
 from test_backup import NEW, VAULT, connect, serve
 from test_history import add_catalog, properties_of
 
 Row = dict[str, Any]
 COLUMNS = "id string, version long, day int, text string"
-
-
-@pytest.fixture(autouse=True)
-def keys_allowed(jvm_flags: None, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setitem(
-        CLEAN_ENV, "TIDEWATER_JAVA_OPTS", CLEAN_ENV["TIDEWATER_JAVA_OPTS"] + " -Dtidewater.unfinished-keys=true"
-    )
+TRIPWIRE = "follow-a-table-with-a-primary-key"
+RULES = {"last": [], "highest": ["--version-column", "version"], "first": ["--keep", "first"]}
 
 
 class Keyed:
@@ -39,12 +33,8 @@ class Keyed:
         self.name, self.mode = f"keyed.{mode}", mode
         self.standing: dict[str, Row] = {}
         self.random = random.Random(mode)
-        key = {"columns": ["id"], "keep_first": mode == "first"} | (
-            {"version_column": "version"} if mode == "highest" else {}
-        )
-        call = {"op": "create_table", "table": self.name, "table_id": str(uuid.uuid4()), "tablets": 1}
-        reply = cluster.call(call | {"schema": COLUMNS, "partition_by": partition_by, "primary_key": key})
-        assert "code" not in reply, reply
+        flags = RULES[mode] + [f"--partition-by={term}" for term in partition_by]
+        cluster.run("table", "create", self.name, "--columns", COLUMNS, "--key", "id", *flags)
 
     def change(self, client: tidewater.Client, count: int, text_bytes: int = 4, keys: int = 3000) -> None:
         rows = []
@@ -130,21 +120,30 @@ def test_stock_readers_find_one_row_for_each_key_and_cannot_follow_in_silence(
             assert spark.sql(f"select * from tw.{table.name} version as of {earlier}").count() > 0
             with pytest.raises(Exception, match="not a parent ancestor"):
                 spark.read.option("start-snapshot-id", earlier).table(f"tw.{table.name}").count()
+            with pytest.raises(Exception, match=f"{TRIPWIRE}|Delete files are currently not supported"):
+                spark.table(f"tw.{table.name}.changes").count()
+            loaded = spark._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(
+                spark._jsparkSession, f"tw.{table.name}"
+            )
+            with pytest.raises(Exception, match=TRIPWIRE):
+                loaded.newIncrementalAppendScan().planFiles().iterator().hasNext()
+            for listing in "files", "snapshots", "history", "partitions":
+                assert spark.table(f"tw.{table.name}.{listing}").count() > 0
 
-        # A stream passes over a snapshot that only replaces files, and would end without a row.
+        # A stream would pass over a snapshot that only replaces files, and end without a row.
         name = tables[1].name
         client.sort_by(name, ["day"])
         wait_until(lambda: "tidewater.rewrite" in catalog.load_table(name).snapshots()[-1].model_dump_json(), "a round")
         spark.catalog.refreshTable(f"tw.{name}")
         follower = spark.readStream.table(f"tw.{name}").writeStream.format("noop").trigger(availableNow=True)
-        with pytest.raises(StreamingQueryException, match="overwrite"):
+        with pytest.raises(StreamingQueryException, match=TRIPWIRE):
             follower.option("checkpointLocation", str(frail.directory / "stream")).start().awaitTermination()
     frail.run("verify")
 
 
 def test_backups_and_restores_keep_markers_and_the_order_of_unpublished_rows(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
-    tables = [Keyed(frail, "last", ("day",)), Keyed(frail, "highest")]
+    tables = [Keyed(frail, "last", ("day",)), Keyed(frail, "highest"), Keyed(frail, "first")]
     with connect(frail) as client:
         for table in tables:
             for _ in range(2):

@@ -39,6 +39,10 @@ def run(cluster: DevCluster, heading: str, folder: Path, step: int = 0, env: dic
     """Runs one block of code from under this heading, and gives what it printed."""
     section = (ROOT / "docs/recipes.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
     language, code = re.findall(r"```(\w+)\n(.*?)```", section, re.DOTALL)[step]
+    return run_code(cluster, language, code, folder, env)
+
+
+def run_code(cluster: DevCluster, language: str, code: str, folder: Path, env: dict[str, str] | None = None) -> str:
     paths = {"PATH": f"{ROOT}:{os.environ['PATH']}", "PYTHONPATH": str(ROOT / "python/src")}
     done = subprocess.run(
         ["bash", "-euc", code] if language == "sh" else [sys.executable, "-c", code],
@@ -127,3 +131,12 @@ def test_leaving_with_every_table(dev: DevCluster, tmp_path: Path) -> None:
     assert [each["table"] for each in listed] == tables
     for each in listed:
         assert in_order(StaticTable.from_metadata(each["metadata_location"], dev._store()).scan().to_arrow()) == ROWS
+
+
+def test_the_page_on_keys_runs_as_it_stands(cluster: DevCluster, tw: Client, tmp_path: Path) -> None:
+    for language, code in re.findall(r"```(\w+)\n(.*?)```", (ROOT / "docs/keys.md").read_text(), re.DOTALL):
+        run_code(cluster, language, code, tmp_path)
+
+    assert tw.scan("shop.orders", ["id", "status"]).to_arrow().to_pylist() == [{"id": 7, "status": "paid"}]
+    assert tw.scan("shop.stock", "item").to_arrow().to_pylist() == [{"item": "tea"}]
+    assert tw.scan("web.events", "url").to_arrow().to_pylist() == [{"url": "/"}]

@@ -1,6 +1,7 @@
 """The recipe of docs/trino.md reads a table and writes its result to another catalog, and Trino can harm no table."""
 
 import json
+import random
 import re
 import subprocess
 import time
@@ -130,3 +131,25 @@ def test_removing_orphan_files_leaves_history_receipts_and_staged_parts(tw: Clie
     with tw.transaction("web.kept", "load") as transaction:
         transaction.commit(parts=[part])
     assert (receipts[0].to_arrow().num_rows, tw.scan("web.kept").count()) == (1, 31)
+
+
+@pytest.mark.parametrize("rule", [{}, {"version_column": "n"}, {"keep": "first"}], ids=["last", "highest", "first"])
+def test_a_table_with_a_key_has_one_row_for_each(tw: Client, sql: Sql, rule: dict[str, Any]) -> None:
+    name = f"keyed.by_{next(iter(rule), 'order')}"
+    tw.create_table(name, "id long, n long", key="id", **rule)
+    draw, standing = random.Random(name), {}
+    for _ in range(5):
+        rows = [{"id": draw.randrange(500), "n": draw.randrange(9)} for _ in range(300)]
+        for row in rows:
+            if "keep" not in rule and draw.random() < 0.2:
+                row["_delete"] = True
+            old = standing.get(row["id"])
+            if old is None or not rule or ("version_column" in rule and row["n"] >= old["n"]):
+                standing[row["id"]] = row
+        with tw.stream(name, "job") as stream:
+            stream.append(rows)
+
+        expected = sorted([row["id"], row["n"]] for row in standing.values() if "_delete" not in row)
+        assert sql(f"select id, n from tidewater.{name} order by id") == expected
+        assert sql(f"select count(*) from tidewater.{name}") == [[len(expected)]]
+        assert sql(f"select id, n from tidewater.{name} where n = 3 order by id") == [e for e in expected if e[1] == 3]

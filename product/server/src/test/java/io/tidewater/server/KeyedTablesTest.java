@@ -15,7 +15,6 @@ import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.client.Tidewater;
-import io.tidewater.core.shard.definition.KeyedTables;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -29,9 +28,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -51,25 +48,6 @@ class KeyedTablesTest {
     KeyedTablesTest(SharedCluster shared) {
         this.node = shared.first;
         this.tidewater = Tidewater.connect(node.address());
-    }
-
-    @BeforeEach
-    void allowKeys() {
-        System.setProperty(KeyedTables.SWITCH, "true");
-    }
-
-    @AfterEach
-    void refuseKeys() {
-        System.clearProperty(KeyedTables.SWITCH);
-    }
-
-    @Test
-    void usersCannotCreateOneYet() {
-        refuseKeys();
-
-        assertThatThrownBy(() -> create("keyed.early", LAST))
-                .hasMessageContaining("cannot create a table with a primary key");
-        assertThat(node.get("/v1/tables/keyed.early").code()).isEqualTo("no_such_table");
     }
 
     @Test

@@ -11,7 +11,6 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.memory.NodeMemory;
 import io.tidewater.core.runtime.Settings;
-import io.tidewater.core.shard.definition.KeyedTables;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Hardware;
 import io.tidewater.simulator.world.Network;
@@ -29,10 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Machines, the network between them and their store, with every check attached. */
 public final class Cluster {
-
-    static {
-        System.setProperty(KeyedTables.SWITCH, "true");
-    }
 
     private static final double QUICK_TASK_MILLIS = 1;
 

@@ -8,22 +8,12 @@ import io.tidewater.api.table.TableDefinition;
 /** Decides whether a table may be created with a primary key. Every way of creating a table comes through here. */
 public final class KeyedTables {
 
-    /**
-     * The system property that lets a node create tables with a key. It is off because the clients, the connectors and the manual do
-     * not know keys yet. Tests and the simulator turn it on. Delete it once keys hold through every way in
-     * (journal/decisions/lake/primary-keys.md).
-     */
-    public static final String SWITCH = "tidewater.unfinished-keys";
-
     private static final int LEVEL = 5;
 
     private KeyedTables() {}
 
     /** The table, which has only its first schema, with this key. */
     public static TableDefinition withKey(TableDefinition table, PrimaryKey.ByName key, int level) {
-        if (!Boolean.getBoolean(SWITCH)) {
-            throw refusal("this release cannot create a table with a primary key");
-        }
         if (level < LEVEL) {
             throw refusal("a primary key needs level 5, which the cluster reaches once every node runs release 0.5");
         }
