@@ -63,6 +63,10 @@ final class BatchInput {
     }
 
     private int readLongVarint() {
+        if (end - position >= 2 && bytes[position + 1] >= 0) {
+            position += 2;
+            return (bytes[position - 2] & 0x7F) | bytes[position - 1] << 7;
+        }
         var rest = ByteBuffer.wrap(bytes, position, end - position);
         try {
             int value = Varint.read(rest);

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * An append on its way to a shard.
  *
  * @param tablet present if the node served it when the append came
- * @param checked ends, on any thread, with the append's record, or with nothing if only the tablet's owner can check its rows
+ * @param checked the append's record, if its rows were checked as it came
+ * @param checking for many rows: ends, on any thread, with that record, or with nothing if only the tablet's owner can check them
  */
 public record Delivery(
         Call.Append call,
         long position,
         @Nullable KnownTablet tablet,
-        CompletableFuture<Optional<LogRecord.Append>> checked,
+        LogRecord.@Nullable Append checked,
+        @Nullable CompletableFuture<Optional<LogRecord.Append>> checking,
         Sender sender)
         implements Arrival {}

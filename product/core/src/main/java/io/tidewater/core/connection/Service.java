@@ -55,8 +55,13 @@ public interface Service {
         return Futures.done();
     }
 
-    /** Whether the stream's appends go on to another node. */
-    default boolean passesOn(Call.Append stream) {
+    /** A stream with what {@link #append} would add to each of its appends, which then need not be copied for that. */
+    default Call.Append marked(Call.Append stream) {
+        return stream;
+    }
+
+    /** Whether the appends for this place in the hash space go on to another node. If not, {@link #passOn} need not be tried. */
+    default boolean passesOn(long position) {
         return false;
     }
 }

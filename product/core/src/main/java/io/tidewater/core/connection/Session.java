@@ -119,7 +119,13 @@ public final class Session {
             return;
         }
         switch (frame) {
-            case Frame.Append append -> guard(append.id(), () -> append(append));
+            case Frame.Append append -> {
+                try {
+                    append(append);
+                } catch (RuntimeException e) {
+                    refuse(append.id(), e);
+                }
+            }
             case Frame.Request request -> guard(request.id(), () -> request(request));
             case Frame.Ask ask -> guard(ask.id(), () -> credit.ask(ask, streams.get(ask.stream())));
             case Frame.Bind bind -> keep(() -> streams.bind(bind.stream(), bind.shared()));
@@ -179,15 +185,20 @@ public final class Session {
         begin(open, call);
         if (call instanceof Call.Append append) {
             service.check(append);
-            start(open, new Binding(append), append, ByteBuffer.wrap(append.rows()));
+            var binding = new Binding(append);
+            if (!service.passOn(binding, append, ByteBuffer.wrap(append.rows()), open)) {
+                service.append(binding, append, open, sessions.port.bulk());
+            }
+            open.endCredit();
         } else {
             await(open, service.answer(call));
         }
     }
 
+    /** Appends are handed on as they come, so their order is kept by the owner's queue alone. */
     private void append(Frame.Append frame) {
         StreamNumbers.Bound stream = streams.get(frame.stream());
-        Call.Append call = stream.headOf(frame);
+        Call.Append call = stream.shared();
         OpenCall open = calls.get(frame.id());
         int bytes = frame.rows().remaining();
         if (open != null && open.stage == OpenCall.Stage.AWAITED && bytes <= open.bytes) {
@@ -202,7 +213,12 @@ public final class Session {
         if (bytes <= FrameReader.SMALL_BYTES) {
             output.addToBatch(open, heardNanos);
         }
-        start(open, stream.binding, call, frame.rows());
+        if (!service.passesOn(stream.binding.position())
+                || !service.passOn(stream.binding, stream.appendOf(frame, call.rows()), frame.rows(), open)) {
+            Call.Append whole = stream.appendOf(frame, Frame.Append.keep(frame.rows()));
+            service.append(stream.binding, whole, open, sessions.port.bulk());
+        }
+        open.endCredit();
     }
 
     private void begin(OpenCall open, Call<?> call) {
@@ -210,15 +226,6 @@ public final class Session {
         open.beganNanos = heardNanos;
         appendedLast = call instanceof Call.Append;
         open.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
-    }
-
-    /** Appends are handed on as they come, so their order is kept by the owner's queue alone. */
-    private void start(OpenCall open, Binding binding, Call.Append head, ByteBuffer rows) {
-        if (!service.passOn(binding, head, rows, open)) {
-            Call.Append whole = head.withBatch(head.offset(), head.sequence(), head.cursor(), Frame.Append.keep(rows));
-            service.append(binding, whole, open, sessions.port.bulk());
-        }
-        open.endCredit();
     }
 
     private static void await(OpenCall open, CompletableFuture<? extends Reply> reply) {

@@ -92,7 +92,7 @@ final class SessionCredit {
 
     private void askPort(OpenCall call, Call.Append stream) {
         if (!call.dropped) {
-            Budget budget = service.passesOn(stream) ? sessions.port.relayed() : sessions.port.clients();
+            Budget budget = service.passesOn(stream.position()) ? sessions.port.relayed() : sessions.port.clients();
             call.share = calls.shareOf(budget).passTo(stream.table());
             call.share.ask(call.bytes, () -> sessions.post(() -> grant(call)));
         }

@@ -45,9 +45,8 @@ final class StreamNumbers {
             return shared;
         }
 
-        /** The append without its rows. */
-        Call.Append headOf(Frame.Append frame) {
-            return shared.withBatch(frame.offset(), frame.sequence(), frame.cursor(), shared.rows());
+        Call.Append appendOf(Frame.Append frame, byte[] rows) {
+            return shared.withBatch(frame.offset(), frame.sequence(), frame.cursor(), rows);
         }
     }
 
@@ -91,7 +90,7 @@ final class StreamNumbers {
             return;
         }
         requireValid(number);
-        put(number, new Bound(shared));
+        put(number, new Bound(service.marked(shared)));
     }
 
     void spoil(int number, Reply.Failure why) {

@@ -3,6 +3,7 @@ package io.tidewater.core.format;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,10 @@ public final class ShardMap {
 
     /** Shards that were said to have split and had not. Others may go on saying so, and are not believed. */
     private final Set<String> whole = new HashSet<>();
+
+    // A copy of byStart for every append's look-up. It is empty after a change.
+    private ShardId[] inOrder = {};
+    private long[] starts = {};
 
     public ShardMap(int roots) {
         this.roots = roots;
@@ -37,7 +42,12 @@ public final class ShardMap {
         if (position < 0 || position >= HashSpace.SIZE) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "position " + position + " is outside the hash space");
         }
-        return byStart.floorEntry(position).getValue();
+        if (inOrder.length == 0) {
+            inOrder = byStart.values().toArray(ShardId[]::new);
+            starts = byStart.keySet().stream().mapToLong(Long::longValue).toArray();
+        }
+        int found = Arrays.binarySearch(starts, position);
+        return inOrder[found >= 0 ? found : -found - 2];
     }
 
     public boolean isSplit(ShardId shard) {
@@ -72,6 +82,7 @@ public final class ShardMap {
 
     private void add(ShardId shard) {
         byStart.put(shard.start(), shard);
+        inOrder = new ShardId[0];
         known.add(shard.name());
     }
 }

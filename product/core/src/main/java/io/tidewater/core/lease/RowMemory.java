@@ -2,12 +2,28 @@ package io.tidewater.core.lease;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.TabletRef;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's part of the node's room for rows that are not merged yet. */
 public interface RowMemory {
     /** Whose rows take room: those that one token sends to one table. {@code bearer} is null in a cluster without tokens. */
-    record Writer(TableName table, @Nullable String bearer) {}
+    record Writer(TableName table, @Nullable String bearer) {
+        // A busy node compares one for each append, and the generated methods are slow until the JVM has fully compiled
+        // them.
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return object instanceof Writer other
+                    && table.name().equals(other.table.name())
+                    && table.namespace().equals(other.table.namespace())
+                    && Objects.equals(bearer, other.bearer);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * (31 * table.namespace().hashCode() + table.name().hashCode()) + Objects.hashCode(bearer);
+        }
+    }
 
     /** One token's appends to one tablet that wait for room. */
     interface Line {

@@ -208,8 +208,7 @@ public final class Node {
      */
     public void append(Binding binding, Call.Append call, Sender sender, Executor bulk) {
         try {
-            KnownTablet tablet = binding.tablet(knownTablets);
-            var delivery = new Delivery(call, binding.position(), tablet, check(call, tablet, bulk), sender);
+            Delivery delivery = check(binding, call, sender, bulk);
             inbox.runSoon(new CallTask(call, sender) {
                 @Override
                 void step() {
@@ -221,14 +220,14 @@ public final class Node {
         }
     }
 
-    private CompletableFuture<Optional<LogRecord.Append>> check(
-            Call.Append call, @Nullable KnownTablet tablet, Executor bulk) {
-        if (tablet == null) {
-            return Futures.completed(Optional.empty());
+    private Delivery check(Binding binding, Call.Append call, Sender sender, Executor bulk) {
+        KnownTablet tablet = binding.tablet(knownTablets);
+        if (tablet != null && call.rows().length > FrameReader.SMALL_BYTES) {
+            var checking = Futures.supplyAsync(() -> Optional.ofNullable(checker.checkIfKnown(call, tablet)), bulk);
+            return new Delivery(call, binding.position(), tablet, null, checking, sender);
         }
-        return call.rows().length <= FrameReader.SMALL_BYTES
-                ? Futures.completed(Optional.ofNullable(checker.checkIfKnown(call, tablet)))
-                : Futures.supplyAsync(() -> Optional.ofNullable(checker.checkIfKnown(call, tablet)), bulk);
+        LogRecord.Append checked = tablet == null ? null : checker.checkIfKnown(call, tablet);
+        return new Delivery(call, binding.position(), tablet, checked, null, sender);
     }
 
     /** Throws unless the call may be taken from a connection that another node has opened, from that address. */

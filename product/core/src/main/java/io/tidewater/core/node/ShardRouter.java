@@ -13,6 +13,7 @@ import io.tidewater.core.arrival.Request;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Completion;
+import io.tidewater.core.runtime.Sender;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Shard;
 import java.util.ArrayList;
@@ -74,10 +75,12 @@ final class ShardRouter {
     }
 
     private void serve(Shard shard, Arrival arrival) {
+        // By the time of the reply, the arrival has left the processor's cache.
+        Sender sender = arrival.sender();
         var ending = new Completion<Reply>() {
             @Override
             public void succeed(Reply reply) {
-                arrival.sender().answer(reply);
+                sender.answer(reply);
             }
 
             @Override

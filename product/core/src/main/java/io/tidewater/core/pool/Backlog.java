@@ -93,7 +93,10 @@ final class Backlog {
     private long mostWaitUntilNanos;
     private long unrivalledNanos;
     private boolean floodPauses;
-    private boolean floodIsConfined;
+
+    /** Worked out at most once a tick, and only for a flood that would be held back, since that walks every table. */
+    private @Nullable Boolean floodIsConfined;
+
     private boolean lookDue;
     private volatile boolean wanted;
 
@@ -149,8 +152,15 @@ final class Backlog {
     void tick(boolean queueing) {
         // What writers had waiting during a takeover is no flood.
         window.tick(queueing && !catchUp.isOn());
-        // If most tables are busy, holding them back would spare few and slow the rest.
-        floodIsConfined = window.isOn() && recentUsage.areFewBusy();
+        floodIsConfined = null;
+    }
+
+    /** If most tables are busy, holding them back would spare few and slow the rest. */
+    private boolean isFloodConfined() {
+        if (floodIsConfined == null) {
+            floodIsConfined = recentUsage.areFewBusy();
+        }
+        return floodIsConfined;
     }
 
     private boolean isOfFlood(RowMemory.Writer writer) {
@@ -326,7 +336,8 @@ final class Backlog {
 
         @Override
         public boolean isKeptForOthers(Writer writer, long waitingBytes) {
-            if (floodIsConfined && isOfFlood(writer) && window.holdsBack(comingBytes + queuedBytes)) {
+            if (window.isFull(comingBytes + queuedBytes) && isOfFlood(writer) && isFloodConfined()) {
+                window.heldBack();
                 return true;
             }
             if (floodPauses && waitingBytes >= Turn.BYTES && greedOf(writer, waitingBytes) > GREED_OF_A_FLOOD) {

@@ -54,9 +54,11 @@ final class FloodWindow {
      * Whether the busiest tables must wait. They never do for nobody's sake, and they always get as much as all the others together,
      * so a hot table beside a burst or a takeover is not held back.
      */
-    boolean holdsBack(long bytesOnTheirWay) {
-        boolean holds = isOn() && quietTicksLeft > 0 && balance < 0 && bytesOnTheirWay > windowBytes;
-        hasHeldBack |= holds;
-        return holds;
+    boolean isFull(long bytesOnTheirWay) {
+        return isOn() && quietTicksLeft > 0 && balance < 0 && bytesOnTheirWay > windowBytes;
+    }
+
+    void heldBack() {
+        hasHeldBack = true;
     }
 }

@@ -4,41 +4,54 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.lease.RowMemory.Writer;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much each namespace, each table in it, and each token that writes to that table has lately been let in. It forgets by bytes and not by the clock, so a
  * node that stands still keeps its view of who filled it.
  */
 final class RecentUsage {
+    /** The node's account is the parent of the namespaces', and so on down to the writers'. */
     private static final class Account {
-        final Map<Object, Account> parts = new HashMap<>();
+        final @Nullable Account parent;
         long bytes;
         long mostOfAPart;
 
-        Account add(Object key, long more) {
-            Account part = parts.computeIfAbsent(key, _ -> new Account());
-            part.bytes += more;
-            mostOfAPart = Math.max(mostOfAPart, part.bytes);
-            return part;
+        Account(@Nullable Account parent) {
+            this.parent = parent;
         }
 
-        double ratioOf(Object key) {
-            Account part = parts.get(key);
-            return part == null ? 0 : (double) part.bytes / mostOfAPart;
+        void add(long more) {
+            for (Account part = this; part.parent != null; part = part.parent) {
+                part.bytes += more;
+                part.parent.mostOfAPart = Math.max(part.parent.mostOfAPart, part.bytes);
+            }
         }
 
-        void fade() {
+        /** Against the largest of its parent's parts. */
+        double ratio() {
+            return parent == null ? 1 : (double) bytes / parent.mostOfAPart;
+        }
+
+        /** Returns whether nothing is left. A part never has more than its parent, so it goes no later. */
+        boolean fade() {
             bytes = bytes * 7 / 8;
             mostOfAPart = mostOfAPart * 7 / 8;
-            parts.values().forEach(Account::fade);
-            parts.values().removeIf(part -> part.bytes == 0);
+            return bytes == 0;
         }
     }
 
-    private final Account all = new Account();
+    private final Account all = new Account(null);
+    private final Map<String, Account> namespaces = new HashMap<>();
+    private final Map<TableName, Account> tables = new HashMap<>();
+    private final Map<Writer, Account> writers = new HashMap<>();
     private final long fadeAfterBytes;
     private long sinceFading;
     private boolean hasFaded;
+
+    // An append asks several times, and only while the node is short of time or memory. So it must not pay for each.
+    private @Nullable Writer lastWriter;
+    private @Nullable Account lastAccount;
 
     /** @param fadeAfterBytes an eighth is forgotten each time that so many bytes have been let in */
     RecentUsage(long fadeAfterBytes) {
@@ -46,37 +59,50 @@ final class RecentUsage {
     }
 
     void add(Writer writer, long bytes) {
-        TableName table = writer.table();
-        all.add(table.namespace(), bytes).add(table, bytes).add(writer, bytes);
+        Account account = find(writer);
+        if (account == null) {
+            Account namespace = namespaces.computeIfAbsent(writer.table().namespace(), _ -> new Account(all));
+            account = new Account(tables.computeIfAbsent(writer.table(), _ -> new Account(namespace)));
+            writers.put(writer, account);
+            lastAccount = account;
+        }
+        account.add(bytes);
         sinceFading += bytes;
         if (sinceFading >= fadeAfterBytes) {
             sinceFading = 0;
             hasFaded = true;
             all.fade();
+            namespaces.values().removeIf(Account::fade);
+            tables.values().removeIf(Account::fade);
+            writers.values().removeIf(Account::fade);
+            lastWriter = null;
         }
+    }
+
+    private @Nullable Account find(Writer writer) {
+        if (!writer.equals(lastWriter)) {
+            lastWriter = writer;
+            lastAccount = writers.get(writer);
+        }
+        return lastAccount;
     }
 
     /** Whether at most half of the tables have lately had over a third of what the busiest has. */
     boolean areFewBusy() {
         long most = 0;
-        for (Account namespace : all.parts.values()) {
+        for (Account namespace : namespaces.values()) {
             most = Math.max(most, namespace.mostOfAPart);
         }
         int busyLessQuiet = 0;
-        for (Account namespace : all.parts.values()) {
-            for (Account table : namespace.parts.values()) {
-                busyLessQuiet += 3 * table.bytes > most ? 1 : -1;
-            }
+        for (Account table : tables.values()) {
+            busyLessQuiet += 3 * table.bytes > most ? 1 : -1;
         }
         return busyLessQuiet <= 0;
     }
 
     /** Whether so many are most of the tables that have lately been let in. It takes some bytes to see them all. */
-    boolean areMost(int tables) {
-        int known = all.parts.values().stream()
-                .mapToInt(namespace -> namespace.parts.size())
-                .sum();
-        return hasFaded && 2 * tables > known;
+    boolean areMost(int count) {
+        return hasFaded && 2 * count > tables.size();
     }
 
     /**
@@ -86,13 +112,13 @@ final class RecentUsage {
      * @param wanted how much of a turn the table is waiting to send, which tells a quiet one from a flood's next
      */
     double greedOf(Writer writer, double wanted) {
-        TableName table = writer.table();
-        Account namespace = all.parts.get(table.namespace());
+        Account account = find(writer);
+        Account table = account == null ? null : account.parent;
+        Account namespace = table == null ? namespaces.get(writer.table().namespace()) : table.parent;
         if (namespace == null) {
             return 0;
         }
-        Account tokens = namespace.parts.get(table);
-        double own = tokens == null ? 0 : namespace.ratioOf(table) * tokens.ratioOf(writer);
-        return all.ratioOf(table.namespace()) * (1 + Math.min(1, wanted) + 2 * own) / 4;
+        double own = account == null || table == null ? 0 : table.ratio() * account.ratio();
+        return namespace.ratio() * (1 + Math.min(1, wanted) + 2 * own) / 4;
     }
 }

@@ -10,8 +10,8 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.schema.Type;
-import io.tidewater.api.wire.AppendKind;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Call.Append.Purpose;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedDigest;
@@ -199,15 +199,12 @@ public final class RowChecker {
 
     /** A post needs the newest schema, and a part's rows are not logged. */
     public static boolean isJudgedByItsSchema(Call.Append call) {
-        return switch (call.kind()) {
-            case AppendKind.Batch _, AppendKind.Commit _ -> true;
-            case AppendKind.PartBatch _, AppendKind.Post _ -> false;
-        };
+        return call.purpose() == null || call.purpose() == Purpose.COMMIT;
     }
 
     /** Commits and parts keep the older digest, since theirs are summed and compared where no other can be tried. */
     private SavedDigest digestOf(Call.Append call, Schema schema, byte[] batch) {
-        boolean joins = call.kind() instanceof AppendKind.Batch && level.current() >= LEVEL_OF_JOINED_TEXTS;
+        boolean joins = call.purpose() == null && level.current() >= LEVEL_OF_JOINED_TEXTS;
         return SavedDigest.of(joins ? BatchDigest.ofJoinedTexts(schema, batch) : BatchDigest.of(schema, batch));
     }
 
@@ -256,7 +253,7 @@ public final class RowChecker {
                 rows,
                 batch,
                 rows == 0 ? null : digestOf(call, schema, batch),
-                call.kind() instanceof AppendKind.Commit,
+                call.purpose() == Purpose.COMMIT,
                 null);
     }
 }

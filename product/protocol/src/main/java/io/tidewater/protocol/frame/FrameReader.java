@@ -196,8 +196,8 @@ public final class FrameReader {
 
     private Frame appendOf(ByteBuffer bytes, int body, ByteBuffer rows) {
         String text = cursor == null ? null : new String(cursor, UTF_8);
-        // A decoder that reports faults costs more than a small batch's rows do.
-        if (text != null && !Arrays.equals(text.getBytes(UTF_8), cursor)) {
+        // A decoder that reports faults costs more than a small batch's rows do. This one puts U+FFFD for each.
+        if (text != null && text.indexOf(0xFFFD) >= 0 && !Arrays.equals(text.getBytes(UTF_8), cursor)) {
             return new Frame.Invalid(id, false, Reply.Failure.of(ErrorCode.BAD_REQUEST, "cursor is not valid UTF-8"));
         }
         return new Frame.Append(

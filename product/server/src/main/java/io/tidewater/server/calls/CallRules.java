@@ -188,6 +188,12 @@ public final class CallRules {
         within("offset", append.offset(), 0, MAX_COUNTER);
         within("sequence", append.sequence(), 0, Long.MAX_VALUE);
         cursor(append.cursor());
+        if (append.purpose() != null) {
+            checkKind(append);
+        }
+    }
+
+    private static void checkKind(Call.Append append) {
         switch (append.kind()) {
             case AppendKind.Batch _ -> {}
             case AppendKind.Post post -> key(post.key());
@@ -306,7 +312,10 @@ public final class CallRules {
     }
 
     private static void cursor(@Nullable String cursor) {
-        if (cursor != null && cursor.getBytes(UTF_8).length > Limits.MAX_CURSOR_BYTES) {
+        // UTF-8 takes at most three bytes for a char.
+        if (cursor != null
+                && cursor.length() > Limits.MAX_CURSOR_BYTES / 3
+                && cursor.getBytes(UTF_8).length > Limits.MAX_CURSOR_BYTES) {
             throw tooLong("cursor", Limits.MAX_CURSOR_BYTES + " bytes");
         }
         text("cursor", cursor, Limits.MAX_CURSOR_BYTES);

@@ -89,8 +89,13 @@ public final class Gateway {
             }
 
             @Override
-            public boolean passesOn(Call.Append stream) {
-                return relay != null && relay.routeOf(stream.position()) != null;
+            public boolean passesOn(long position) {
+                return relay != null && relay.routeOf(position) != null;
+            }
+
+            @Override
+            public Call.Append marked(Call.Append stream) {
+                return mark(stream, grant);
             }
 
             @Override

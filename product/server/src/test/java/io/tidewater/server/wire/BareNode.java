@@ -126,6 +126,11 @@ final class BareNode {
         }
 
         @Override
+        public boolean passesOn(long position) {
+            return relay != null && relay.routeOf(position) != null;
+        }
+
+        @Override
         public boolean passOn(Binding binding, Call.Append head, ByteBuffer rows, Sender sender) {
             Route route = relay == null ? null : relay.routeOf(binding.position());
             if (route != null) {

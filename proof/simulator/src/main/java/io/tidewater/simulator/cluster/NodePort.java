@@ -78,8 +78,8 @@ final class NodePort implements Network.Port {
             }
 
             @Override
-            public boolean passesOn(Call.Append stream) {
-                return !direct && relay.routeOf(stream.position()) != null;
+            public boolean passesOn(long position) {
+                return !direct && relay.routeOf(position) != null;
             }
 
             @Override

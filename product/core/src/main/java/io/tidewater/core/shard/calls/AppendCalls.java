@@ -131,16 +131,18 @@ public final class AppendCalls {
         }
 
         private void check() {
-            CompletableFuture<Optional<LogRecord.Append>> checked = delivery.checked();
-            if (checked.state() == Future.State.SUCCESS) {
-                findTablet(checked.resultNow());
+            CompletableFuture<Optional<LogRecord.Append>> checking = delivery.checking();
+            if (checking == null) {
+                findTablet(delivery.checked());
+            } else if (checking.state() == Future.State.SUCCESS) {
+                findTablet(checking.resultNow().orElse(null));
             } else {
-                after(context.env().loop().resume(checked), this::findTablet);
+                after(context.env().loop().resume(checking), checked -> findTablet(checked.orElse(null)));
             }
         }
 
-        private void findTablet(Optional<LogRecord.Append> checked) {
-            record = checked.orElse(null);
+        private void findTablet(LogRecord.@Nullable Append checked) {
+            record = checked;
             admission.countOffered(delivery.position(), bytes(), credit);
             if (tablet != null) {
                 queues.finish(this);
@@ -168,7 +170,11 @@ public final class AppendCalls {
         }
 
         private void decode() {
-            CompletableFuture<LogRecord.Append> decoded = decoder.decode(call, record, tablet());
+            if (record != null && decoder.stillHolds(call, record, tablet())) {
+                keep(record);
+                return;
+            }
+            CompletableFuture<LogRecord.Append> decoded = decoder.decode(call, tablet());
             if (decoded.state() == Future.State.SUCCESS) {
                 keep(decoded.resultNow());
             } else {
@@ -178,9 +184,8 @@ public final class AppendCalls {
 
         private void keep(LogRecord.Append decoded) {
             record = decoded;
-            AppendKind kind = call.kind();
-            nextOffset = (kind instanceof AppendKind.Batch batch ? batch.offset() : 0) + decoded.rows();
-            isOfAPart = kind instanceof AppendKind.PartBatch;
+            nextOffset = (call.purpose() == null ? call.offset() : 0) + decoded.rows();
+            isOfAPart = call.purpose() == Call.Append.Purpose.PART;
             admission.decoded(call, decoded);
             queues.finish(this);
         }

@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns an admitted append's rows into the record that would store them. Most rows were checked when they arrived, or are cheap
@@ -44,20 +43,21 @@ final class AppendDecoder {
         this.admission = admission;
     }
 
-    /**
-     * A refusal is thrown, or fails the result.
-     *
-     * @param checked the record that was made when the append arrived, if any was
-     */
-    CompletableFuture<LogRecord.Append> decode(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet) {
+    /** Whether the record that was made when the append arrived is the one that {@link #decode} would make. May throw a refusal. */
+    boolean stillHolds(Call.Append call, LogRecord.Append checked, Tablet tablet) {
+        List<Schema> known = tablet.definition().schemas();
+        requireSameSchema(call, known);
+        return RowChecker.stillHolds(checked, call, known)
+                && schemaOfFirstCopy(call, tablet, known).orElse(checked.schemaId()) == checked.schemaId();
+    }
+
+    /** A refusal is thrown, or fails the result. */
+    CompletableFuture<LogRecord.Append> decode(Call.Append call, Tablet tablet) {
         List<Schema> known = tablet.definition().schemas();
         requireSameSchema(call, known);
         OptionalInt first = schemaOfFirstCopy(call, tablet, known);
         if (first.isPresent() && first.getAsInt() != RowChecker.schemaIdFor(call, known)) {
             return inTurn(call, tablet, () -> checkAsRepeat(call, known, first.getAsInt()));
-        }
-        if (checked != null && RowChecker.stillHolds(checked, call, known)) {
-            return Futures.completed(checked);
         }
         schemas.remember(tablet);
         // A repeat stores nothing, and its first copy may have been rounded before the table began to gain columns.

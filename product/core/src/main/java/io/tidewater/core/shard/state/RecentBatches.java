@@ -48,7 +48,13 @@ public final class RecentBatches {
 
     boolean include(LiveStream stream, LogRecord.Append batch) {
         long wanted = fingerprint(stream, batch);
-        return newest(at -> wholes[at] == wanted) >= 0;
+        // After a stall most appends are repeats, so this search is a plain loop.
+        for (int at = (int) Math.min(added, MOST) - 1; at >= 0; at--) {
+            if (wholes[at] == wanted) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The row at this offset, if a recent batch began with it. */
