@@ -106,50 +106,57 @@ public final class Replay<S extends LogState> {
         return load(earlier.state().shard(), foldersOf(earlier), 1);
     }
 
-    /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
+    /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a snapshot has been stored beyond it. */
     public CompletableFuture<Result<S>> resume(ShardId shard, CompletableFuture<Result<S>> earlier) {
         return earlier.thenCompose(this::catchUp)
-                .exceptionally(_ -> false)
-                .thenCompose(current -> current ? earlier : load(shard));
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(current -> current.map(Futures::completed).orElseGet(() -> load(shard)));
+    }
+
+    /** Carries a replay on through a position that is known to be written, with no listing. */
+    CompletableFuture<Result<S>> advance(Result<S> result, long last, long snapshotPosition) {
+        Result<S> moved = asIfBegunAt(snapshotPosition, result);
+        return reader.readThrough(result.state(), last).thenApply(_ -> moved);
     }
 
     /**
-     * Carries a replay on through a position that is known to be written, with no listing. A state whose last object is
-     * not a fence cannot have come through a trimmed hole, so it is as good as one that began at any snapshot below it.
+     * Moves a replay's start up to a snapshot that it has passed. A state whose last object is not a fence cannot have come
+     * through a trimmed hole, so it is as good as one that began at any snapshot below it.
      */
-    CompletableFuture<Result<S>> advance(Result<S> result, long last, long snapshotPosition) {
+    private Result<S> asIfBegunAt(long snapshotPosition, Result<S> result) {
         S state = result.state();
         boolean passed = snapshotPosition > result.snapshotPosition()
                 && snapshotPosition <= state.position()
                 && !state.endsWithFence();
-        Result<S> moved = passed ? new Result<>(state, snapshotPosition, null) : result;
-        return reader.readThrough(state, last).thenApply(_ -> moved);
+        return passed ? new Result<>(state, snapshotPosition, null) : result;
     }
 
     /**
-     * Gives false, having fetched nothing, if a newer snapshot makes the rest of this log needless, or if the store no
+     * Gives nothing, having fetched nothing, if a newer snapshot makes the rest of this log needless, or if the store no
      * longer has all that the replay has read. A claim that went on from memory would serve a log with a hole.
      */
-    private CompletableFuture<Boolean> catchUp(Result<S> result) {
-        S state = result.state();
+    private CompletableFuture<Optional<Result<S>>> catchUp(Result<S> earlier) {
+        S state = earlier.state();
         ShardId shard = state.shard();
-        long start = result.snapshotPosition();
         LogFolder folder = state.folder();
-        return Futures.all(foldersOf(result).stream().map(snapshots::in).toList())
-                .thenCombine(listSinceStart(result), (offered, keys) -> {
+        return Futures.all(foldersOf(earlier).stream().map(snapshots::in).toList())
+                .thenCombine(listSinceStart(earlier), (offered, keys) -> {
                     long newest = offered.stream()
                             .mapToLong(Snapshots.Newest::marked)
                             .max()
                             .orElseThrow();
-                    boolean sameStart = newest == start || (newest == 0 && result.inherited() != null);
+                    // Only a listed object after the snapshot shows that it is of the history that has been read.
+                    Result<S> result = newest < state.position() ? asIfBegunAt(newest, earlier) : earlier;
+                    boolean sameStart =
+                            newest == result.snapshotPosition() || (newest == 0 && result.inherited() != null);
                     if (!sameStart || !isAllListed(result, keys)) {
-                        return Futures.completed(false);
+                        return Futures.completed(Optional.<Result<S>>empty());
                     }
                     List<String> rest = keys.stream()
                             .filter(key -> key.startsWith(folder.log()) && Keys.numberIn(key) > state.position())
                             .toList();
                     return reader.readToEnd(shard, Futures.completed(state), folder, rest)
-                            .thenApply(_ -> true);
+                            .thenApply(_ -> Optional.of(result));
                 })
                 .thenCompose(current -> current);
     }

@@ -3,9 +3,11 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.reading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +42,30 @@ class HandOverTest {
         story.await(stopped);
         story.await(writer.append(5));
         assertThat(story.rows()).isEqualTo(15);
+    }
+
+    @Test
+    void aSnapshotThatTheSuccessorHasPassedDoesNotMakeItReadAgain() {
+        Machine owner = story.owner();
+        String snapshots = Keys.snapshotsOf(story.state().shard());
+        var saving = story.hold(request -> request.puts() && request.key().startsWith(snapshots));
+        story.await(writer.append(5));
+        story.untilHit(saving);
+        story.await(writer.append(5));
+        var prepare = new Call.PrepareShard(story.state().shard().name());
+        story.peersOf(owner).forEach(peer -> story.await(story.ask(peer, prepare)));
+
+        // The next snapshot would lie beyond what they have read.
+        saving.stopMatching();
+        story.hold(request -> request.puts() && request.key().startsWith(snapshots));
+        saving.lift();
+        story.pass(1);
+        var rereading = story.when(reading(snapshots), Fate.SUCCEEDS);
+        owner.kill();
+
+        story.await(writer.append(5));
+        assertThat(rereading.hits()).isZero();
+        assertThat(story.rows()).isEqualTo(20);
     }
 
     @Test
