@@ -67,6 +67,9 @@ public interface RowMemory {
      */
     boolean isNextToPack();
 
+    /** Whether the node is behind with its calls, and has room to leave rows unpacked meanwhile. */
+    boolean shouldPutOffPacking();
+
     /** Whether even tables that write little will soon have to wait. */
     boolean isNearlyFull();
 

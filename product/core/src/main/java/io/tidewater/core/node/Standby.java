@@ -39,6 +39,9 @@ final class Standby {
     /** Logs are not followed at the start of a burst. A takeover then has at most this much more to read. */
     private static final int TIMEOUTS_OF_PAUSE = 1;
 
+    /** A node that is behind needs its cores for its own writers, and its peers are slow to count as dead anyway. */
+    private static final int TIMEOUTS_WHILE_BEHIND = 25;
+
     /** A dead owner's shards are nobody's to inherit any more, just when they are about to be taken. */
     private static final int TIMEOUTS_OF_GRACE = 3;
 
@@ -83,7 +86,7 @@ final class Standby {
     private final boolean enabled;
     private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
     private long calmAtNanos;
-    private long pauseEndsNanos;
+    private long busySinceNanos;
     private long nextPlanNanos;
     private long nextSweepNanos;
     private boolean packsChanged;
@@ -103,14 +106,14 @@ final class Standby {
         this.map = map;
         this.membership = membership;
         this.replay = replay;
-        this.busy = () -> hurried.getAsBoolean() || membership.delay().isLagging();
+        this.busy = () -> hurried.getAsBoolean() || membership.delay().isBehind();
         this.mirror = new PackMirror(env, node.counters(), busy);
         this.sweeper = new CacheSweeper(env);
         this.enabled = node.settings().standby();
         this.nextPlanNanos = env.loop().nanoTime();
         this.nextSweepNanos = nextPlanNanos;
         this.calmAtNanos = nextPlanNanos;
-        this.pauseEndsNanos = nextPlanNanos;
+        this.busySinceNanos = nextPlanNanos;
     }
 
     void tick(ClusterView view, List<Shard> served) {
@@ -118,7 +121,7 @@ final class Standby {
         if (busy.getAsBoolean()) {
             calmAtNanos = now + TIMEOUTS_OF_CALM * timeoutNanos;
         } else {
-            pauseEndsNanos = now + TIMEOUTS_OF_PAUSE * timeoutNanos;
+            busySinceNanos = now;
         }
         if (now - nextSweepNanos >= 0) {
             nextSweepNanos = now + TIMEOUTS_BETWEEN_SWEEPS * timeoutNanos;
@@ -184,15 +187,18 @@ final class Standby {
         }
         packsChanged |= !watch.packs.equals(watch.start.packs());
         watch.packs = watch.start.packs();
+        // To a node that is behind, every owner seems late.
+        boolean isBehind = membership.delay().isBehind();
         if (!membership.peers().isLate(watch.owner)) {
             watch.lateNanos = null;
             if (watch.start.heldBytes() > 0 && heldBytes() > memory.limitBytes()) {
                 watch.start.forget(status.snapshotPosition());
             }
-            if (now - pauseEndsNanos >= 0 || !busy.getAsBoolean()) {
+            long pause = (isBehind ? TIMEOUTS_WHILE_BEHIND : TIMEOUTS_OF_PAUSE) * timeoutNanos;
+            if (now - busySinceNanos >= pause || !busy.getAsBoolean()) {
                 watch.start.follow(status.position(), status.snapshotPosition());
             }
-        } else if (watch.lateNanos == null && now - watch.nextReadNanos >= 0) {
+        } else if (watch.lateNanos == null && now - watch.nextReadNanos >= 0 && !isBehind) {
             watch.lateNanos = now;
             watch.nextReadNanos = now + TIMEOUTS_BETWEEN_ALARMS * timeoutNanos;
             watch.start.readLog();

@@ -97,6 +97,7 @@ final class Backlog {
     /** Worked out at most once a tick, and only for a flood that would be held back, since that walks every table. */
     private @Nullable Boolean floodIsConfined;
 
+    private boolean behind;
     private boolean lookDue;
     private volatile boolean wanted;
 
@@ -149,7 +150,8 @@ final class Backlog {
         return memory.heldBytes() > memory.limitBytes() / 4 * 3;
     }
 
-    void tick(boolean queueing) {
+    void tick(boolean queueing, boolean isBehind) {
+        behind = isBehind || catchUp.isOn();
         // What writers had waiting during a takeover is no flood.
         window.tick(queueing && !catchUp.isOn());
         floodIsConfined = null;
@@ -306,6 +308,11 @@ final class Backlog {
         public boolean isNextToPack() {
             var all = leases.stream().mapToLong(lease -> lease.logged).summaryStatistics();
             return all.getSum() > memory.mostBytes() / EARLY_PACKING_DIVISOR && logged == all.getMax();
+        }
+
+        @Override
+        public boolean shouldPutOffPacking() {
+            return behind && !isShort();
         }
 
         @Override

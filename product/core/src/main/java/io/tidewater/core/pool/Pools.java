@@ -63,9 +63,9 @@ public final class Pools {
         return schemas;
     }
 
-    /** Told at each tick whether tasks have just had to wait for the node's loop or its sockets' threads. */
-    public void tick(boolean queueing) {
-        backlog.tick(queueing);
+    /** Told at each tick whether tasks have just had to wait for the node's loop or its sockets' threads, and whether for long. */
+    public void tick(boolean queueing, boolean behind) {
+        backlog.tick(queueing, behind);
     }
 
     /** Whether writers have lately waited for room. */

@@ -64,7 +64,7 @@ class PoolsTest {
         int ticks = 0;
         while (waits("busy0") && ticks++ < 100) {
             letIn("quiet0", 1_000);
-            pools.tick(false);
+            pools.tick(false, false);
         }
         assertThat(ticks).isBetween(10, 50);
     }
@@ -90,11 +90,11 @@ class PoolsTest {
     }
 
     private void swampWith(int busyTables, int quietTables, int quietBytes) {
-        pools.tick(true);
+        pools.tick(true, false);
         IntStream.range(0, busyTables).forEach(i -> letIn("busy" + i, 10_000_000));
         IntStream.range(0, quietTables).forEach(i -> letIn("quiet" + i, quietBytes));
         rows.queued(10_000_000);
-        pools.tick(true);
+        pools.tick(true, false);
     }
 
     private void letIn(String table, int bytes) {

@@ -49,6 +49,11 @@ public final class OwnDelay {
         return lag.isQueueing();
     }
 
+    /** Whether pings have lately waited long, here or at most neighbours, or this node's machine starves it. It fades over a second or two. */
+    public boolean isBehind() {
+        return isLagging() || slownessNanos > timing.suspicion().toNanos();
+    }
+
     public boolean isLagging() {
         return lag.isLagging();
     }

@@ -155,6 +155,9 @@ public final class Packer {
         if (!saving && takeoverNeedsAnotherBucket()) {
             return pack();
         }
+        if (hasRows && memory.shouldPutOffPacking() && env.loop().nanoTime() - dueNanos < interval) {
+            return Futures.done();
+        }
         if (hasRows
                 ? due || memory.isShort() || memory.isNextToPack()
                 : due
