@@ -32,6 +32,7 @@ final class HandshakeQueue implements Executor {
     private final Deque<Runnable> ofPeers = new ArrayDeque<>();
     private boolean openToPeers;
     private boolean open;
+    private long openedNanos;
 
     private record Waiting(Runnable handshake, long sinceNanos) {}
 
@@ -53,6 +54,7 @@ final class HandshakeQueue implements Executor {
         openToPeers();
         if (!open) {
             open = true;
+            openedNanos = nanoTime.getAsLong();
             for (int turns = waiting.size(); turns > 0; turns--) {
                 threads.execute(this::runNext);
             }
@@ -103,7 +105,10 @@ final class HandshakeQueue implements Executor {
         if (!open || waiting.isEmpty()) {
             return null;
         }
-        boolean isLong = nanoTime.getAsLong() - waiting.getFirst().sinceNanos() > LONG_WAIT.toNanos();
+        // A client that is kept waiting dials other nodes too. In order of arrival, each node begins with its own
+        // share.
+        long now = nanoTime.getAsLong();
+        boolean isLong = Math.min(now - waiting.getFirst().sinceNanos(), now - openedNanos) > LONG_WAIT.toNanos();
         return (isLong ? waiting.removeLast() : waiting.removeFirst()).handshake();
     }
 }

@@ -23,6 +23,7 @@ class HandshakeQueueTest {
         queue.execute(() -> answered.add(1));
         queue.execute(() -> answered.add(2));
         assertThat(turns).isEmpty();
+        now += Duration.ofSeconds(4).toNanos();
 
         queue.open();
         queue.execute(() -> answered.add(3));
