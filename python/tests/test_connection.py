@@ -196,6 +196,18 @@ async def test_a_frozen_node_is_silent_and_then_dropped(node: Node) -> None:
 
 
 @on_a_fake_clock
+async def test_a_node_that_asks_for_patience_is_left_alone_for_that_long(node: Node) -> None:
+    node.append("job", 1)
+    await node.heard()
+    node.say(Kind.PATIENCE, 0, (3000).to_bytes(4))
+    await asyncio.sleep(2.8)
+    assert (node.frames, [health for _, health in node.health]) == ([], [Health.UP])
+
+    await asyncio.sleep(0.4)
+    assert node.health[-1] == ("a", Health.SILENT)
+
+
+@on_a_fake_clock
 async def test_a_connection_that_crawls_is_called_slow_and_kept(node: Node) -> None:
     reply = node.append("job", 1)
     await node.keep_alive_until(reply, pings=False)

@@ -105,7 +105,7 @@ class Connection:
         self._asking: defaultdict[tuple[Any, ...], deque[_Call]] = defaultdict(deque)
         self._unwritten: deque[Frame] = deque()
         self._has_unwritten = asyncio.Event()
-        self._ticks = self._heard_at = self._ping_answered_at = self._aged_at = 0
+        self._ticks = self._heard_at = self._ping_answered_at = self._aged_at = self._patient_until = 0
         self._ping_overtook = False
         self._granted_to: set[tuple[Any, ...]] = set()  # since calls were last aged
         self._pinged_at: int | None = 0
@@ -223,6 +223,8 @@ class Connection:
                     self._age_calls()
         elif kind == Kind.ALLOWANCE and self._allowance is not None:
             self._allowance = int.from_bytes(body)
+        elif kind == Kind.PATIENCE:
+            self._patient_until = self._ticks + round(int.from_bytes(body) / 1000 / _TICK)
         elif (call := self._calls.get(number)) is None:
             return
         elif kind == Kind.GO:
@@ -325,6 +327,14 @@ class Connection:
     def _tick(self) -> None:
         self._timer = None
         self._ticks += 1
+        if self._ticks >= self._patient_until:
+            self._judge()
+        elif self._pinged_at is not None:
+            self._pinged_at = self._ticks
+        self._keep_watch()
+        self._listener.ticked()
+
+    def _judge(self) -> None:
         if not self._silent and self._ticks - self._heard_at >= (
             _SILENT_AFTER if self.greeted else _SILENT_BEFORE_HELLO
         ):
@@ -336,8 +346,6 @@ class Connection:
                 self._ping()
         else:
             self._await_ping(self._ticks - self._pinged_at)
-        self._keep_watch()
-        self._listener.ticked()
 
     def _await_ping(self, waited: int) -> None:
         """A connection on which the node is heard is kept however late it is: a new one would only add to the work."""

@@ -121,10 +121,11 @@ class Router:
         if health is not Health.CLOSED:
             self._loop.call_soon(self._reconsider)
         if was_alone and self._nodes.connected:
-            self._loop.call_soon(self._give_up_dials)
+            self._loop.call_soon(self._reconnected)
 
-    def _give_up_dials(self) -> None:
+    def _reconnected(self) -> None:
         """A client that was kept waiting has dialled several nodes. The first to answer is enough."""
+        self.shortcuts.reconnected()
         if self._search.stop_unless_stuck():
             self._nodes.give_up_dials({pending.target for pending in self._calls})
 

@@ -111,6 +111,10 @@ class Shortcuts:
                 self._nodes.spares.add(spare := self._nodes.nearest_of(others))
                 self._transport.send(spare, ROUTES).add_done_callback(_succeeded)
 
+    def reconnected(self) -> None:
+        """Time without any connection does not count towards a spare, or every job would dial one as an outage ends."""
+        self._alone_since = now()
+
     def _await_spare(self, time: float) -> None:
         self._spare_waits += 1
         self._alone_since, self._spare_wait = time, _ALONE.after(self._spare_waits, self._random)

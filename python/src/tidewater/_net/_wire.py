@@ -38,6 +38,7 @@ class Kind(IntEnum):
     ALIVE = 21
     REPLY_WITH_ROWS = 22
     ALLOWANCE = 23
+    PATIENCE = 24
 
 
 def frame(kind: Kind, number: int, head: bytes = b"", rows: bytes | memoryview = b"") -> Frame:

@@ -62,6 +62,7 @@ final class Link implements Dialer.Receiver, Credits.Writer {
     /** When the ping under way was sent, or the last was answered. Until admission, dialling counts as a ping. */
     private long pingNanos;
 
+    private long patientUntilNanos;
     private long agedNanos;
     private boolean pinging = true;
     private boolean accepted;
@@ -77,6 +78,7 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         this.address = address;
         this.pingNanos = links.loop.nanoTime();
         this.agedNanos = pingNanos;
+        this.patientUntilNanos = pingNanos;
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
         this.heardNanos = pingNanos + SILENT_NANOS;
         this.pipe = dialer.dial(Transport.addressOf(address), this);
@@ -180,7 +182,9 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         if (closed) {
             return;
         }
-        if (credits == null) {
+        if (frame instanceof Frame.Patience patience) {
+            patientUntilNanos = links.loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patience.millis());
+        } else if (credits == null) {
             receiveEarly(frame);
         } else if (frame instanceof Frame.Answer answer) {
             Outgoing outgoing = unanswered.get(answer.id());
@@ -283,6 +287,10 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         pingNanos += stoodStillNanos;
         if (closed || !isOwed()) {
             return false;
+        }
+        if (now - patientUntilNanos < 0) {
+            pingNanos = now;
+            return true;
         }
         if (!silent && now - heardNanos >= SILENT_NANOS) {
             silent = true;

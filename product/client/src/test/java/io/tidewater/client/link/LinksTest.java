@@ -14,6 +14,7 @@ import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.protocol.routing.Lanes;
+import io.tidewater.protocol.routing.Transport;
 import io.tidewater.protocol.routing.Transport.Health;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -86,6 +87,21 @@ class LinksTest {
                 .filteredOn(Frame.Append.class::isInstance)
                 .extracting(frame -> ((Frame.Append) frame).stream())
                 .containsExactly(0, 1);
+    }
+
+    @Test
+    void aNodeThatAsksForPatienceIsLeftAloneForThatLong() {
+        List<Transport.Health> health = new ArrayList<>();
+        links.watch((address, now) -> health.add(now));
+        append("job", 1);
+
+        socket().say(new Frame.Patience(3000));
+        clock.runFor(Duration.ofMillis(2900));
+        assertThat(health).containsExactly(Transport.Health.UP);
+        assertThat(socket().sent).noneMatch(Frame.Ping.class::isInstance);
+
+        clock.runFor(Duration.ofMillis(400));
+        assertThat(health).endsWith(Transport.Health.SILENT);
     }
 
     private CompletableFuture<List<Reply>> append(String stream, int bytes) {

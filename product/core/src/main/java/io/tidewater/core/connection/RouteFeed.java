@@ -16,6 +16,7 @@ public final class RouteFeed {
 
     private final List<Runnable> subscribers = new CopyOnWriteArrayList<>();
     private volatile Reply.Routes current = Reply.Routes.NONE;
+    private volatile boolean crowded;
 
     /** Starts from a node's first routes, and asks it again after each answer for as long as it lives. */
     public void follow(Function<Call.GetRoutes, CompletableFuture<Reply>> node, Reply.Routes routes) {
@@ -29,6 +30,15 @@ public final class RouteFeed {
 
     public Reply.Routes current() {
         return current;
+    }
+
+    /** Whether this node and most others have for some time been behind, so that a client gains nothing by another route. */
+    public boolean isCrowded() {
+        return crowded;
+    }
+
+    public void setCrowded(boolean now) {
+        crowded = now;
     }
 
     /** {@code onChange} runs on the node's loop. */

@@ -11,6 +11,7 @@ import io.tidewater.core.runtime.Binding;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,11 @@ public final class Session {
     public void servesToken(Object token, Budget bindings) {
         calls.chargeTo(token, bindings);
         streams.chargeTo(bindings.shareOf(token));
+    }
+
+    /** Says which version of the protocol the client speaks, if that may not be the newest. */
+    public void speaks(ProtocolVersion version) {
+        output.mayAskForPatience = version != ProtocolVersion.V1;
     }
 
     /** Bytes have come, whose frames follow. */
@@ -133,7 +139,13 @@ public final class Session {
             case Frame.Invalid invalid -> refuse(invalid.id(), invalid.why().toException());
             case Frame.Cancel cancel -> calls.drop(calls.get(cancel.id()));
             case Frame.Ping ping -> output.send(new Frame.Alive(ping.id()));
-            case Frame.Hello _, Frame.Answer _, Frame.Go _, Frame.Allowance _, Frame.News _, Frame.Alive _ -> {}
+            case Frame.Hello _,
+                    Frame.Answer _,
+                    Frame.Go _,
+                    Frame.Allowance _,
+                    Frame.News _,
+                    Frame.Alive _,
+                    Frame.Patience _ -> {}
         }
     }
 

@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class SessionOutput {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** How long a client is asked to wait in a crowded cluster. A write asks again after a quarter of that, and is made after half. */
+    private static final Frame.Patience PATIENCE = new Frame.Patience(3000);
+
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(PATIENCE.millis());
+
     /**
      * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their acknowledgements wait for the
      * last of them. They do not wait long, or one slow log would delay the others (journal/decisions/speed/fewer-socket-writes.md).
@@ -48,13 +53,18 @@ final class SessionOutput {
 
     private record Held(Frame.Answer answer, @Nullable Held before) {}
 
+    /** A client of release 0.4 cannot be asked for patience. */
+    boolean mayAskForPatience = true;
+
     private long sentNanos;
+    private long askedNanos;
     private boolean flushDue;
     private boolean closed;
 
     SessionOutput(Sessions sessions, Pipe pipe) {
         this.sessions = sessions;
         this.pipe = pipe;
+        this.askedNanos = sessions.loop.nanoTime() - PATIENCE_NANOS;
     }
 
     /** Nothing more is written. */
@@ -149,6 +159,10 @@ final class SessionOutput {
         if (!closed) {
             writeHeld();
             sessions.addNews(this, pipe);
+            if (needsPatience() && sentNanos - askedNanos >= PATIENCE_NANOS / 4) {
+                askedNanos = sentNanos;
+                pipe.write(PATIENCE);
+            }
             pipe.flush();
         }
     }
@@ -162,8 +176,17 @@ final class SessionOutput {
         if (heldLong != null && (idle || AppendPacer.isLate(now - heldLong.cameNanos))) {
             flushSoon();
         }
-        if (!idle && now - sentNanos >= KEEP_ALIVE_NANOS) {
-            send(new Frame.Alive(0));
+        if (idle || now - sentNanos < KEEP_ALIVE_NANOS) {
+            return;
         }
+        if (!needsPatience()) {
+            send(new Frame.Alive(0));
+        } else if (now - askedNanos >= PATIENCE_NANOS / 2) {
+            flushSoon();
+        }
+    }
+
+    private boolean needsPatience() {
+        return mayAskForPatience && sessions.port.routes().isCrowded();
     }
 }

@@ -148,7 +148,8 @@ public final class Node {
                                     starvation,
                                     levels,
                                     peers,
-                                    relaying.waits());
+                                    relaying.waits(),
+                                    routes);
                             NewBuckets.watch(env, cluster);
                             return membership.join();
                         },

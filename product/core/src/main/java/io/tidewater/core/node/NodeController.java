@@ -10,6 +10,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.PeerWaits;
+import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.control.buckets.StoreAccess;
 import io.tidewater.core.control.buckets.StoreWaits;
 import io.tidewater.core.control.membership.LevelKeeper;
@@ -56,6 +57,7 @@ final class NodeController implements Claims.Listener {
     private final StoreAccess storeAccess;
     private final StoreWaits storeWaits;
     private final PeerWaits relayed;
+    private final RouteFeed feed;
     private final Cooldown cooldown;
     private final Placer placer;
     private final RoutingTable routingTable;
@@ -71,6 +73,7 @@ final class NodeController implements Claims.Listener {
     private long load;
     private long beat;
     private long reviewDueNanos;
+    private long uncrowdedNanos;
     private boolean draining;
     private boolean surveyIsStale;
     private boolean reviewQueued;
@@ -85,8 +88,10 @@ final class NodeController implements Claims.Listener {
             Starvation starvation,
             LevelKeeper levels,
             Transport peers,
-            PeerWaits relayed) {
+            PeerWaits relayed,
+            RouteFeed feed) {
         this.relayed = relayed;
+        this.feed = feed;
         this.mine = mine;
         this.node = node;
         this.pools = pools;
@@ -108,6 +113,7 @@ final class NodeController implements Claims.Listener {
         this.shutdownMarks = new ShutdownMarks(membership.highWater());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
+        this.uncrowdedNanos = loop.nanoTime();
         this.self = status();
         this.view = new ClusterView(placer.map(), List.of(self), List.of());
     }
@@ -304,7 +310,7 @@ final class NodeController implements Claims.Listener {
     private void tick() {
         loop.schedule(timing.tick(), this::tick);
         membership.tick();
-        pools.tick(membership.delay().isQueueing());
+        pools.tick(membership.delay().isQueueing(), membership.delay().isBehind());
         levels.tick();
         storeAccess.tick();
         coolDown();
@@ -313,7 +319,21 @@ final class NodeController implements Claims.Listener {
             review();
         }
         claims.tick();
+        noteCrowd();
         claims.standby().tick(view, claims.served());
+    }
+
+    /** A burst makes most nodes late for a moment, and a node that freezes then must still be left quickly. */
+    private void noteCrowd() {
+        long now = loop.nanoTime();
+        long behind = view.live().stream().filter(Starvation::isShortOfCores).count();
+        if (!Starvation.isShortOfCores(self)
+                || isDrained()
+                || 2 * behind <= view.live().size()) {
+            uncrowdedNanos = now;
+        }
+        feed.setCrowded(now - uncrowdedNanos
+                > timing.failureTimeout().plus(timing.suspicion()).toNanos());
     }
 
     private void measure() {

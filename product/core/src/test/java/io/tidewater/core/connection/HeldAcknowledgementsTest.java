@@ -10,6 +10,7 @@ import io.tidewater.core.memory.Budget;
 import io.tidewater.core.runtime.ManualLoop;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.frame.ProtocolVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,9 @@ import org.junit.jupiter.api.Test;
 class HeldAcknowledgementsTest {
     private final ManualLoop loop = new ManualLoop();
     private final Budget budget = new Budget(1 << 20, 100);
+    private final RouteFeed feed = new RouteFeed();
     private final Sessions sessions =
-            new Sessions(new Sessions.Port("n0", new RouteFeed(), budget, budget, Runnable::run, 1 << 10), loop);
+            new Sessions(new Sessions.Port("n0", feed, budget, budget, Runnable::run, 1 << 10), loop);
     private final List<CompletableFuture<Reply>> appends = new ArrayList<>();
     private final List<Long> writtenAtMillis = new ArrayList<>();
 
@@ -104,6 +106,26 @@ class HeldAcknowledgementsTest {
         storeAt(100, 110);
         passUntil(170);
         assertThat(sessions.unansweredCalls()).isZero();
+    }
+
+    @Test
+    void aCrowdedClusterAsksForPatienceAndWritesFewerKeepAlives() {
+        feed.setCrowded(true);
+        arrive(1, true);
+        passUntil(3100);
+        assertThat(writtenAtMillis).containsExactly(1500L, 3000L);
+
+        feed.setCrowded(false);
+        passUntil(3700);
+        assertThat(writtenAtMillis).endsWith(3300L, 3600L);
+    }
+
+    @Test
+    void aClientOfTheFirstVersionGetsItsKeepAlivesInACrowdedClusterToo() {
+        feed.setCrowded(true);
+        arrive(1, true).speaks(ProtocolVersion.V1);
+        passUntil(700);
+        assertThat(writtenAtMillis).containsExactly(300L, 600L);
     }
 
     private Session arriveInACrowd(int count) {

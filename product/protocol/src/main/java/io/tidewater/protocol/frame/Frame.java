@@ -94,6 +94,9 @@ public sealed interface Frame {
     /** The answer to the {@link Ping} with this id, or with 0 a keep-alive. */
     record Alive(int id) implements Frame {}
 
+    /** Most nodes are behind, so another would serve no sooner. For this long, the sender counts as neither silent nor slow. */
+    record Patience(int millis) implements Frame {}
+
     /** Never sent: what a reader makes of a {@link Request} or a {@link Bind} whose call is wrong. */
     record Invalid(int id, boolean binding, Reply.Failure why) implements Frame {}
 }

@@ -45,6 +45,7 @@ public final class FrameCodec {
     static final int ALIVE = 21;
     static final int REPLY_WITH_ROWS = 22;
     static final int ALLOWANCE = 23;
+    static final int PATIENCE = 24;
 
     private static final byte[] NOTHING = {};
 
@@ -121,6 +122,10 @@ public final class FrameCodec {
             out.put(start(ALLOWANCE, 0, Integer.BYTES, 0)
                     .putInt(allowance.bytes())
                     .array());
+        } else if (frame instanceof Frame.Patience patience) {
+            out.put(start(PATIENCE, 0, Integer.BYTES, 0)
+                    .putInt(patience.millis())
+                    .array());
         } else if (frame instanceof Frame.Go go) {
             whole(GO, go.id(), NOTHING, out);
         } else {
@@ -154,6 +159,7 @@ public final class FrameCodec {
                 case APPENDED -> new Frame.Answer(id, new Reply.Appended(fields.getLong()));
                 case GO -> new Frame.Go(id);
                 case ALLOWANCE -> new Frame.Allowance(fields.getInt());
+                case PATIENCE -> new Frame.Patience(fields.getInt());
                 case ROUTES -> new Frame.News(read(body, Reply.Routes.class));
                 case ALIVE -> new Frame.Alive(id);
                 default -> null;

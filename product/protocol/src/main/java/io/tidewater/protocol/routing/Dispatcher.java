@@ -123,8 +123,15 @@ final class Dispatcher implements Transport.Watcher {
         if (health != Transport.Health.BROKEN && health != Transport.Health.UNREACHED) {
             reconsider(Duration.ZERO);
         }
-        if (wasAlone && nodes.hasConnection() && search.stopUnlessStuck()) {
-            // A client that was kept waiting has dialled several nodes. The first to answer is enough.
+        if (wasAlone && nodes.hasConnection()) {
+            reconnected();
+        }
+    }
+
+    /** A client that was kept waiting has dialled several nodes. The first to answer is enough. */
+    private void reconnected() {
+        shortcuts.reconnected();
+        if (search.stopUnlessStuck()) {
             nodes.giveUpDials(calls.stream().map(pending -> pending.target).collect(Collectors.toSet()));
         }
     }

@@ -126,6 +126,11 @@ final class Shortcuts {
         }
     }
 
+    /** The time without any connection does not count towards a spare, or every job would dial one as an outage ends. */
+    void reconnected() {
+        aloneSinceNanos = scheduler.nanoTime();
+    }
+
     private void awaitSpare(long now) {
         aloneSinceNanos = now;
         spareWaitNanos = ALONE.after(++spareWaits, scheduler.random()).toNanos();

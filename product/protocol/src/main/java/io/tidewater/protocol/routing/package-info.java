@@ -12,6 +12,7 @@
  *       several URLs gets only 700 ms. The connection stays open.
  *   <li>The client sends {@code ping} when it cancels a call or a call is 1 s old, and again 1 s after each answer.
  *   <li>A node is slow once a ping with at most 256 KiB of rows ahead of it is 1 s old, until one is answered sooner.
+ *   <li>While a node's {@code patience} lasts, it gets no ping, and turns neither silent nor slow.
  *   <li>A connection is closed, and its calls sent again, when a ping is 5 s old and nothing was heard for 5 s. So is
  *       one with no {@code hello} after 5 s, or 20 s once the socket has connected. One on which the node is heard is
  *       never closed for being late, since a new one would cost a handshake and every call a second time.

@@ -86,6 +86,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
             }
         }
         session = opener.apply(this);
+        session.speaks(version);
         session.servesToken(grant, BINDINGS);
         context.channel().closeFuture().addListener(_ -> context.executor().execute(session()::closed));
     }

@@ -1,6 +1,7 @@
 package io.tidewater.core.control.placement;
 
 import io.tidewater.api.cluster.NodeReport;
+import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.core.runtime.ProcessorTime;
 import io.tidewater.core.runtime.Timing;
 import java.util.ArrayDeque;
@@ -82,6 +83,11 @@ public final class Starvation {
     /** It stays true for a second after the starvation has ended, and so until the placer's verdict has arrived. */
     public boolean wasStarvedLately() {
         return withheld.highPercent() > STARVED_PERCENT;
+    }
+
+    /** Whether tasks queue in the node, or its machine starves it. */
+    public static boolean isShortOfCores(NodeStatus node) {
+        return node.lagging() || Outliers.withheldFrom(node).lowPercent() > STARVED_PERCENT;
     }
 
     public boolean isStarved() {
