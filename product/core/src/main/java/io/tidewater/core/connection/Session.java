@@ -210,6 +210,7 @@ public final class Session {
     /** Appends are handed on as they come, so their order is kept by the owner's queue alone. */
     private void append(Frame.Append frame) {
         StreamNumbers.Bound stream = streams.get(frame.stream());
+        stream.hasAppended = true;
         Call.Append call = stream.shared();
         OpenCall open = calls.get(frame.id());
         int bytes = frame.rows().remaining();

@@ -94,7 +94,11 @@ final class SessionCredit {
         if (!call.dropped) {
             Budget budget = service.passesOn(stream.position()) ? sessions.port.relayed() : sessions.port.clients();
             call.share = calls.shareOf(budget).passTo(stream.table());
-            call.share.ask(call.bytes, () -> sessions.post(() -> grant(call)));
+            if (!Objects.requireNonNull(call.asksFor).hasAppended && call.share.tryAhead(call.bytes)) {
+                grant(call);
+            } else {
+                call.share.ask(call.bytes, () -> sessions.post(() -> grant(call)));
+            }
         }
     }
 

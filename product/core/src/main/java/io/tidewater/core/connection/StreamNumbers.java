@@ -36,6 +36,8 @@ final class StreamNumbers {
         @Nullable
         Long asksDueNanos;
 
+        boolean hasAppended;
+
         private Bound(Call.Append shared) {
             this.shared = shared;
             this.binding = new Binding(shared);

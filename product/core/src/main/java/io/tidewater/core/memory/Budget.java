@@ -31,6 +31,7 @@ public final class Budget {
     private static final int MOST_TURNOVERS = 2;
 
     private static final int MOST_REFUSALS_KEPT = 1024;
+    private static final int MOST_PASSED_OVER = 64;
 
     private final long maxBytes;
     private final int maxCalls;
@@ -51,6 +52,7 @@ public final class Budget {
     private long refusals;
     private long freed;
     private long everFreed;
+    private long freedAtFullLook;
 
     private static final class Account {
         final Object owner;
@@ -169,21 +171,46 @@ public final class Budget {
         return excess == 0 && everFreed - freedWhenAsked >= MOST_TURNOVERS * maxBytes;
     }
 
-    /** Owners take turns, and each one's asks keep their order. */
-    private List<Runnable> grantWhatFits() {
+    /**
+     * Owners take turns, and each one's asks keep their order. After an outage every table waits, so most looks end after the
+     * first few that do not fit.
+     *
+     * @param first an owner that has just given something back, if any
+     */
+    private List<Runnable> grantWhatFits(@Nullable Account first) {
         var granted = new ArrayList<Runnable>();
+        var served = new ArrayList<Account>();
+        boolean looksAtAll = everFreed - freedAtFullLook >= maxBytes / SURE_FRACTION;
+        freedAtFullLook = looksAtAll ? everFreed : freedAtFullLook;
         freed = 0;
-        for (Account account : List.copyOf(waiting)) {
-            while (!account.asks.isEmpty()
-                    && (mayGrant(account, account.asks.element()) || letBeside(account, account.asks.element()))) {
-                granted.add(account.asks.remove().grant(account));
-                waiting.addLast(account);
+        int passedOver = 0;
+        for (Account account : waiting) {
+            if (serve(account, granted)) {
+                served.add(account);
+            } else if (++passedOver == MOST_PASSED_OVER && !looksAtAll) {
+                break;
             }
-            if (account.asks.isEmpty()) {
-                waiting.remove(account);
+        }
+        if (first != null && serve(first, granted)) {
+            served.add(first);
+        }
+        for (Account account : served) {
+            waiting.remove(account);
+            if (!account.asks.isEmpty()) {
+                waiting.add(account);
             }
         }
         return granted;
+    }
+
+    /** Gives whether the owner has had its turn, or needs none. */
+    private boolean serve(Account account, List<Runnable> granted) {
+        int before = granted.size();
+        while (!account.asks.isEmpty()
+                && (mayGrant(account, account.asks.element()) || letBeside(account, account.asks.element()))) {
+            granted.add(account.asks.remove().grant(account));
+        }
+        return granted.size() > before || account.asks.isEmpty();
     }
 
     private TidewaterException busy(String why) {
@@ -296,6 +323,23 @@ public final class Budget {
             }
         }
 
+        /**
+         * For a stream's first batch, which must not wait behind other streams' backlogs. If its owner holds and awaits nothing, it
+         * may overdraw the budget by a quarter. Gives whether the bytes are now held.
+         */
+        public boolean tryAhead(long more) {
+            synchronized (Budget.this) {
+                boolean fits = !released
+                        && !accounts.containsKey(owner)
+                        && more <= maxBytes / SURE_FRACTION
+                        && bytes + more <= pool.limitBytes() + maxBytes / 4;
+                if (fits) {
+                    hold(open(), more);
+                }
+                return fits;
+            }
+        }
+
         /** Waits for room. {@code granted} runs once the bytes are held, on any thread. Gives true if it has run. */
         public boolean ask(long more, Runnable granted) {
             Runnable now = null;
@@ -350,10 +394,10 @@ public final class Budget {
                 released = true;
                 holdCalls(-heldCalls);
                 noteIfServed();
-                boolean ownerWaits = account != null && !account.asks.isEmpty();
+                Account ownerWaits = account != null && !account.asks.isEmpty() ? account : null;
                 giveBack();
-                if (!waiting.isEmpty() && (ownerWaits || freed >= WORTH_A_LOOK || bytes <= maxBytes / 4)) {
-                    granted = grantWhatFits();
+                if (!waiting.isEmpty() && (ownerWaits != null || freed >= WORTH_A_LOOK || bytes <= maxBytes / 4)) {
+                    granted = grantWhatFits(ownerWaits);
                 }
             }
             granted.forEach(Runnable::run);

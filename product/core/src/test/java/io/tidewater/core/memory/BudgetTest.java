@@ -34,6 +34,37 @@ class BudgetTest {
     }
 
     @Test
+    void aStreamsFirstBatchPassesTheBacklogsWithinABound() {
+        for (int table = 0; table < 200; table++) {
+            ask("behind " + table, MIB);
+        }
+
+        assertThat(budget.shareOf("behind 0").tryAhead(MIB)).isFalse();
+        int ahead = 0;
+        while (budget.shareOf("resumed " + ahead).tryAhead(MIB)) {
+            ahead++;
+        }
+
+        assertThat(ahead).isPositive();
+        assertThat(budget.bytes()).isEqualTo(150 * MIB);
+    }
+
+    @Test
+    void anAskBehindManyThatDoNotFitIsStillGranted() {
+        for (int table = 0; table < 119; table++) {
+            ask("holder " + table, MIB);
+        }
+        for (int table = 0; table < 500; table++) {
+            ask("large " + table, 20 * MIB);
+        }
+        Budget.Share small = ask("small", MIB);
+
+        List.copyOf(granted.subList(0, 8)).forEach(Budget.Share::release);
+
+        assertThat(granted).contains(small);
+    }
+
+    @Test
     void tablesThatAreStuckLeaveRoomForAnother() {
         flood("stuck");
         assertThat(budget.bytes()).isEqualTo(60 * MIB);
