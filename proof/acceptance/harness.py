@@ -25,6 +25,7 @@ from ports import free_port
 
 ROOT = Path(__file__).resolve().parents[2]
 LAUNCHER = str(ROOT / "tidewater")
+SERVERS = ROOT / ".tools/servers"  # scripts/test installs servers.yml there
 VERSION = ElementTree.parse(ROOT / "pom.xml").findtext("{*}version")
 CLIENT_JAR = ROOT / f"product/client/target/tidewater-client-{VERSION}-shaded.jar"
 PATIENCE_S = 180
@@ -257,8 +258,8 @@ class SecuredCluster(DevCluster):
         super().start()
         self.env |= self.access
 
-    def create(self, table: str, columns: str) -> None:
-        self.run("table", "create", table, "--columns", columns, "--if-not-exists")
+    def create(self, table: str, columns: str, *flags: str) -> None:
+        self.run("table", "create", table, "--columns", columns, "--if-not-exists", *flags)
 
 
 class MinioCluster(Cluster):

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -422,6 +423,76 @@ def test_the_sql_recipe_stores_its_rows_when_the_input_ends(
     flink.wait_for(flink.submit(settings, sql=aimed(recipe("sql"), secured)), "FINISHED")
 
     assert ids_of(client, "web.visits") == sorted([*before, 1, 2])
+
+
+def totals_sql(secured: SecuredCluster, table: str, source: str) -> str:
+    """Counts each URL's clicks. A URL's row goes at every third click, and comes back at the next."""
+    return f"""
+        CREATE TABLE lines (line STRING) WITH ('connector' = 'filesystem', 'format' = 'raw', {source});
+        CREATE TABLE totals (id BIGINT, clicks BIGINT, url STRING, PRIMARY KEY (id) NOT ENFORCED) WITH (
+          'connector' = 'tidewater', 'url' = '{secured.env["TIDEWATER_URL"]}', 'table' = '{table}');
+        INSERT INTO totals
+          SELECT MOD(CAST(SPLIT_INDEX(line, ' ', 0) AS BIGINT), 7), COUNT(*), MAX(SPLIT_INDEX(line, ' ', 1)) FROM lines
+          GROUP BY MOD(CAST(SPLIT_INDEX(line, ' ', 0) AS BIGINT), 7) HAVING MOD(COUNT(*), 3) <> 0"""
+
+
+def test_an_upsert_changelog_leaves_each_keys_last_row_through_a_failover_and_rescaling(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path
+) -> None:
+    secured.create("web.totals", "id long, clicks long, url string", "--key", "id")
+    sql = totals_sql(secured, "web.totals", f"'path' = '{tmp_path}', 'source.monitor-interval' = '100 ms'")
+    restarts = {"restart-strategy.type": "fixed-delay", "restart-strategy.fixed-delay.attempts": 100}
+    settings = restarts | {"execution.checkpointing.interval": "300 ms"}
+    sent: list[int] = []
+
+    def send(count: int, url_length: int) -> None:
+        ids = range(len(sent), len(sent) + count)
+        (tmp_path / ".new").write_text("".join(f"{n} {'/' * url_length}\n" for n in ids))
+        (tmp_path / ".new").rename(tmp_path / str(len(sent)))
+        sent.extend(ids)
+
+    def check() -> None:
+        expected = {key: count for key, count in Counter(n % 7 for n in sent).items() if count % 3}
+        wait_until(lambda: {row["id"]: row["clicks"] for row in rows_of(client, "web.totals")} == expected, "totals")
+        assert len(rows_of(client, "web.totals")) == len(expected)
+
+    job = flink.submit(settings, sql=sql)
+    send(100, 1)
+    check()
+
+    # These are too large to be carried, so they are staged.
+    send(101, 100_000)
+    flink.processes["worker"].kill()
+    os.kill(secured.pids()["node-0"], signal.SIGKILL)
+    send(9, 1)
+    flink.start_worker()
+    check()
+
+    send(10, 1)
+    saved = flink.save(job, "stop")["location"]
+    send(12, 1)
+    job = flink.submit(settings | {"parallelism.default": 3, "execution.state-recovery.path": saved}, sql=sql)
+    check()
+    flink.cancel(job)
+
+
+@pytest.mark.parametrize(
+    ("name", "flags", "words"),
+    [
+        ("keyless", [], "needs a key"),
+        ("first", ["--key", "id", "--keep", "first"], "needs a key"),
+        ("other", ["--key", "url"], "declares the key id"),
+    ],
+)
+def test_a_changelog_is_refused_by_a_table_that_would_not_follow_it(
+    flink: Flink, client: tidewater.Client, secured: SecuredCluster, tmp_path: Path, name: str, flags: list, words: str
+) -> None:
+    secured.create(f"totals.{name}", "id long, clicks long, url string", *flags)
+    (tmp_path / "lines").write_text("1 /\n1 /\n")
+    with pytest.raises(JobFailed, match=words):
+        job = flink.submit(CHECKPOINTS, sql=totals_sql(secured, f"totals.{name}", f"'path' = '{tmp_path}'"))
+        flink.wait_for(job, "FINISHED")
+    assert rows_of(client, f"totals.{name}") == []
 
 
 def test_a_job_whose_rows_would_never_be_committed_is_refused(

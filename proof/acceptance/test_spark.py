@@ -649,3 +649,17 @@ def test_once_replace_and_new_columns(spark: SparkSession, client: tidewater.Cli
     write(spark.sql("select 9 id, array('a') tags"), "overwrite", replace="id >= 2").save("web.days")
 
     assert rows_of(client, "web.days") == [{"id": 0, "tags": None}, {"id": 1, "tags": None}, {"id": 9, "tags": ["a"]}]
+
+
+def test_a_keys_last_row_in_the_frame_stands_whether_its_task_staged_it_or_not(
+    spark: SparkSession, client: tidewater.Client, secured: SecuredCluster
+) -> None:
+    secured.create("web.latest", "id long, n long, url string", "--key", "id")
+    # Of four tasks, the second has enough to stage. Each has a row for the keys from its own number on.
+    frame = spark.range(0, 16, 1, 4).where("id % 4 >= id div 4")
+    url = "repeat('/', if(id div 4 = 1, 1000000, 1)) url"
+    write(frame.selectExpr("id % 4 id", "id div 4 n", url, "id = 15 _delete")).save("web.latest")
+    assert [(row["id"], row["n"]) for row in rows_of(client, "web.latest")] == [(0, 0), (1, 1), (2, 2)]
+
+    with pytest.raises(Exception, match="has a key, so it cannot be overwritten"):
+        write(frame, "overwrite", replace="id >= 0").save("web.latest")

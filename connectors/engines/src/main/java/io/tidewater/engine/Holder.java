@@ -37,37 +37,52 @@ public final class Holder {
      * outputs are small and all carried, it takes one write to the log, and makes no file.
      */
     public void commit(List<TaskOutput> outputs, String cursor, @Nullable String replace) {
-        client.await(writer.commit(cursor, sort(outputs, writer::appendEncoded), replace));
+        if (outputs.stream().allMatch(TaskOutput.Carried.class::isInstance)) {
+            outputs.forEach(output -> append((TaskOutput.Carried) output, writer::appendEncoded));
+            client.await(writer.commit(cursor, List.of(), replace));
+        } else {
+            publish(outputs, cursor, replace);
+        }
     }
 
     /** The same, but even a few rows reach Iceberg readers at once. */
     public void publish(List<TaskOutput> outputs, String cursor, @Nullable String replace) {
-        PartWriter carried = client.async().transactions().stage(writer.table());
-        List<Part> parts = sort(outputs, carried::appendEncoded);
-        parts.add(client.await(carried.finish()));
-        client.await(writer.commit(cursor, parts, replace));
+        client.await(writer.commit(cursor, partsOf(outputs), replace));
     }
 
-    /** Hands the carried rows to {@code append}, and returns the parts. */
-    private List<Part> sort(List<TaskOutput> outputs, BiFunction<Schema, byte[], CompletableFuture<Void>> append) {
-        TableDefinition table = writer.table();
+    /** Stages the carried rows. In a table with a key the last row stands, so there they keep their place among the parts. */
+    private List<Part> partsOf(List<TaskOutput> outputs) {
         var parts = new ArrayList<Part>();
+        PartWriter carried = null;
         for (TaskOutput output : outputs) {
-            Target.requireId(output.tableId(), table);
-            if (output instanceof TaskOutput.Carried carried) {
-                Schema own = table.schemas().get(carried.schemaId());
-                Schema latest = carried.doubles() ? table.schema().withDoubles() : table.schema();
-                byte[] rows = carried.rows();
-                // Like staged rows, they were checked when their task ended. Refusing them now would be for good.
-                if (carried.schemaId() != table.schemaId()) {
-                    rows = BatchCodec.encode(BatchCodec.decode(carried.doubles() ? own.withDoubles() : own, rows)
-                            .project(latest));
-                }
-                client.await(append.apply(latest, rows));
+            if (output instanceof TaskOutput.Carried rows) {
+                carried = carried == null ? client.async().transactions().stage(table()) : carried;
+                append(rows, carried::appendEncoded);
             } else {
+                Target.requireId(output.tableId(), table());
+                if (carried != null && table().primaryKey() != null) {
+                    parts.add(client.await(carried.finish()));
+                    carried = null;
+                }
                 parts.add(Part.parse(((TaskOutput.Staged) output).part()));
             }
         }
+        if (carried != null) {
+            parts.add(client.await(carried.finish()));
+        }
         return parts;
+    }
+
+    private void append(TaskOutput.Carried carried, BiFunction<Schema, byte[], CompletableFuture<Void>> append) {
+        TableDefinition table = Target.requireId(carried.tableId(), table());
+        Schema own = table.schemas().get(carried.schemaId());
+        Schema latest = carried.doubles() ? table.schema().withDoubles() : table.schema();
+        byte[] rows = carried.rows();
+        // Like staged rows, they were checked when their task ended. Refusing them now would be for good.
+        if (carried.schemaId() != table.schemaId()) {
+            rows = BatchCodec.encode(BatchCodec.decode(carried.doubles() ? own.withDoubles() : own, rows)
+                    .project(latest));
+        }
+        client.await(append.apply(latest, rows));
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.engine;
 
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.stream.FormerNames;
 import java.util.function.Function;
 
@@ -13,6 +14,6 @@ public interface Rows<R> {
 
     interface Factory<R> {
         /** {@code bring} is given columns that the table lacks, and gives the names of the schema to write in. */
-        Rows<R> open(FormerNames names, Function<Schema, FormerNames> bring);
+        Rows<R> open(TableDefinition table, FormerNames names, Function<Schema, FormerNames> bring);
     }
 }

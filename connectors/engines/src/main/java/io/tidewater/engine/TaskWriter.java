@@ -33,7 +33,7 @@ public final class TaskWriter<R> implements AutoCloseable {
         this.client = client;
         PartWriter writer = client.async().transactions().stage(table);
         this.part = writer;
-        this.rows = factory.open(names.in(table), columns -> {
+        this.rows = factory.open(table, names.in(table), columns -> {
             client.await(writer.bringColumns(columns));
             return names.in(writer.table());
         });

@@ -35,7 +35,7 @@ public final class TypedRows<H> implements Rows<H> {
     }
 
     public static <H> Factory<H> factory(Holders<H> holders, List<Member<H>> columns) {
-        return (names, bring) -> {
+        return (table, names, bring) -> {
             var found = new NewColumns(names.schema());
             found.declare(Input.typeOf(renamed(columns, names.top(), names)));
             FormerNames latest = found.result().map(bring).orElse(names);

@@ -2,6 +2,7 @@ package io.tidewater.flink;
 
 import io.tidewater.engine.Target;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
+import org.apache.flink.table.catalog.UniqueConstraint;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
@@ -46,14 +48,20 @@ public final class TidewaterConnector implements DynamicTableSinkFactory {
         var row = (RowType) context.getPhysicalRowDataType().getLogicalType();
         // A type that no column holds is refused before the job is submitted.
         var unused = FlinkRows.of(row);
-        return new Inserts(options, row);
+        List<String> key = context.getCatalogTable()
+                .getResolvedSchema()
+                .getPrimaryKey()
+                .map(UniqueConstraint::getColumns)
+                .orElse(List.of());
+        return new Inserts(options, row, key);
     }
 
-    private record Inserts(Map<String, String> options, RowType row)
+    /** With a key it also takes updates and deletes. Running jobs of the last release hold a lambda that is known by this name. */
+    private record Inserts(Map<String, String> options, RowType row, List<String> key)
             implements DynamicTableSink, DataStreamSinkProvider {
         @Override
         public ChangelogMode getChangelogMode(ChangelogMode requested) {
-            return ChangelogMode.insertOnly();
+            return key.isEmpty() ? ChangelogMode.insertOnly() : ChangelogMode.upsert();
         }
 
         @Override
@@ -67,11 +75,18 @@ public final class TidewaterConnector implements DynamicTableSinkFactory {
             Optional<String> uid = context.generateUid("tidewater");
             RowType type = row;
             DataStreamSink<RowData> sink = stream.sinkTo(
-                            new TidewaterSink<RowData>(options, () -> FlinkRows.of(type), uid.isPresent()))
+                            key.isEmpty()
+                                    ? new TidewaterSink<RowData>(options, () -> FlinkRows.of(type), uid.isPresent())
+                                    : upserts(options, type, List.copyOf(key), uid.isPresent()))
                     .name(asSummaryString())
                     .setParallelism(stream.getParallelism());
             uid.ifPresent(sink::uid);
             return sink;
+        }
+
+        private static TidewaterSink<RowData> upserts(
+                Map<String, String> options, RowType type, List<String> key, boolean hasUid) {
+            return new TidewaterSink<>(options, () -> Changes.of(type, key), hasUid);
         }
 
         @Override

@@ -83,9 +83,11 @@ public final class TidewaterSink<T>
         if (!isOn(CUT_NANOSECONDS, options)) {
             // A running job of the last release holds this lambda. Java finds it again only if it captures the same
             // variables, and is the first of its kind here.
-            return new TidewaterSink<T>(others, () -> (names, bring) -> new ByName<>(names, bring, toRow, false), true);
+            return new TidewaterSink<T>(
+                    others, () -> (table, names, bring) -> new ByName<>(names, bring, toRow, false), true);
         }
-        return new TidewaterSink<T>(others, () -> (names, bring) -> new ByName<>(names, bring, toRow, true), true);
+        return new TidewaterSink<T>(
+                others, () -> (table, names, bring) -> new ByName<>(names, bring, toRow, true), true);
     }
 
     private static boolean isOn(String option, Map<String, String> options) {

@@ -45,6 +45,10 @@ record SparkWrite(
     private Columns matchColumns() {
         try (Tidewater client = target.connect()) {
             TableDefinition newest = client.describeTable(target.table());
+            if (overwrites && newest.primaryKey() != null) {
+                throw Target.refusal(target + " has a key, so it cannot be overwritten. Append the rows, which then"
+                        + " replace those of their keys");
+            }
             OpenNames own = names.updateAndGet(first -> first == null ? OpenNames.of(newest) : first.keptIn(newest));
             try (var writer = new TaskWriter<>(client, newest, own, SparkRows.of(info.schema()))) {
                 var columns = new Columns(info.schema(), own, writer.table().schemaId());
