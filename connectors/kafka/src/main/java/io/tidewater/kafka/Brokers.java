@@ -38,6 +38,7 @@ final class Brokers implements Topics {
     private final Admin admin;
     private final String group;
     private final Map<String, Object> access;
+    private final Map<String, Integer> partitionCounts = new HashMap<>();
     private @Nullable String clusterId;
     private @Nullable Witness witness;
 
@@ -135,7 +136,9 @@ final class Brokers implements Topics {
         var ids = new HashMap<String, Uuid>();
         admin.describeTopics(topics).topicNameValues().forEach((topic, described) -> {
             try {
-                ids.put(topic, answerTo(described).topicId());
+                TopicDescription found = answerTo(described);
+                ids.put(topic, found.topicId());
+                partitionCounts.put(topic, found.partitions().size());
             } catch (ConnectException e) {
                 if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
                     throw e;
@@ -143,6 +146,11 @@ final class Brokers implements Topics {
             }
         });
         return ids;
+    }
+
+    @Override
+    public int partitionsOf(String topic) {
+        return Objects.requireNonNull(partitionCounts.get(topic));
     }
 
     @Override

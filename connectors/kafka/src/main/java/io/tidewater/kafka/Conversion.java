@@ -47,7 +47,7 @@ final class Conversion {
     void check(SinkRecord record, byte @Nullable [] bytes) {
         Map<?, ?> envelope = mayReadEnvelopes && bytes != null ? OriginalJson.envelopeOf(bytes, sharedSchema) : null;
         if (envelope != null) {
-            new DeclaredJson(sharedSchema != null).check(envelope.get("schema"), envelope.get("payload"));
+            new DeclaredJson(sharedSchema != null, isExact).check(envelope.get("schema"), envelope.get("payload"));
             if (!isExact && (sharedSchema != null || ExactJsonConverter.mayBeNeededBy(Objects.requireNonNull(bytes)))) {
                 boolean losesNulls = !acceptsDefaults
                         && (hasTransforms || findDoubtfulDefault(record).isPresent());

@@ -23,7 +23,7 @@ record Cursor(long offset, int epoch) {
         return new Cursor(record.originalKafkaOffset() + 1, epoch);
     }
 
-    /** Release 0.4 wrote further words, which no longer mean anything. */
+    /** Further words are the note of {@link Debezium#admit}, or release 0.4's, which no longer mean anything. */
     static Cursor parse(@Nullable String text) {
         if (text == null) {
             return NONE;

@@ -36,6 +36,7 @@ final class DebeziumTypes {
     private record Meaning(Schema.Type sentAs, Type column, Function<Object, Object> reader) {}
 
     private static final Map<String, Meaning> MEANINGS = Map.of(
+            "io.debezium.data.Uuid", new Meaning(Schema.Type.STRING, Type.UUID, text -> text),
             "io.debezium.time.Date",
                     new Meaning(Schema.Type.INT32, Type.DATE, days -> LocalDate.ofEpochDay((int) days)),
             "io.debezium.time.Timestamp", timestamp(ChronoUnit.MILLIS),

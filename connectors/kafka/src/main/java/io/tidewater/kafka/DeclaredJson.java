@@ -19,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  * value of another kind as zero, false or null. It ignores a member that is not declared.
  *
  * @param mayLeaveOut whether the schema is the operator's, who may want only some members
+ * @param readsNames whether the converter reads the names of NaN and the infinities
  */
-record DeclaredJson(boolean mayLeaveOut) {
+record DeclaredJson(boolean mayLeaveOut, boolean readsNames) {
     /** Throws unless the value fits. */
     void check(@Nullable Object declared, @Nullable Object value) {
         if (!(declared instanceof Map<?, ?> schema) || value == null) {
             return;
         }
         String type = String.valueOf(schema.get("type"));
-        if (!fits(type, schema.get("name"), value)) {
+        boolean isNamed = readsNames
+                && (type.equals("float") || type.equals("double"))
+                && value instanceof String name
+                && ExactJsonConverter.NAMED_NUMBERS.contains(name);
+        if (!isNamed && !fits(type, schema.get("name"), value)) {
             throw new BadRowException((value instanceof JsonNumber ? value : "the value") + " does not fit " + type
                     + ", which the record's schema declares");
         }
@@ -43,8 +48,9 @@ record DeclaredJson(boolean mayLeaveOut) {
                     if (!keys.add(asKey(schema.get("keys"), pair.get(0)))) {
                         throw new BadRowException("a key appears twice in the map that the record's schema declares");
                     }
-                    check(schema.get("keys"), pair.get(0));
-                    check(schema.get("values"), pair.get(1));
+                    var inPairs = new DeclaredJson(mayLeaveOut, false);
+                    inPairs.check(schema.get("keys"), pair.get(0));
+                    inPairs.check(schema.get("values"), pair.get(1));
                 } else {
                     check(schema.get("items"), element);
                 }

@@ -5,6 +5,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.TableRules;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,17 +52,27 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
                     ? new BadRowException(message)
                     : new TidewaterException(ErrorCode.NO_SUCH_TABLE, message);
         }
-        Schema columns = newColumns(
-                        rows,
-                        new Fitting(null, settings),
-                        own -> Optional.of(own).filter(Destination::isWithinLimit))
+        List<Row> whole = rows.stream()
+                .filter(row -> !row.isTombstone() && !row.isTruncation())
+                .toList();
+        PrimaryKey.ByName key =
+                whole.isEmpty() ? null : settings.keyOf(whole.get(0).key());
+        Schema columns = newColumns(whole, new Fitting(null, settings), own -> created(own, key))
                 .orElseThrow(
                         () -> new BadRowException("table " + table + " cannot be created from this record's fields"));
         TableRules gaining = TableRules.NONE.withGainsColumns(true);
         var call = new Call.CreateTable(
-                table, UUID.randomUUID().toString(), columns, settings.tablets(), settings.partitionBy(), gaining);
+                table,
+                UUID.randomUUID().toString(),
+                columns,
+                settings.tablets(),
+                settings.partitionBy(),
+                gaining,
+                null,
+                null,
+                key);
         return client.tables()
-                .unlessItExists(table, () -> client.router().call(call))
+                .unlessItExists(table, () -> client.tables().create(call))
                 .thenApply(Tables.Creation::table);
     }
 
@@ -126,7 +138,12 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
      *
      * @param with the schema that some new columns would give, unless they would be refused
      */
-    private static Optional<Schema> newColumns(List<Row> rows, Fitting table, Function<Schema, Optional<Schema>> with) {
+    private Optional<Schema> newColumns(List<Row> rows, Fitting table, Function<Schema, Optional<Schema>> with) {
+        if (settings.copiesDatabase()) {
+            // Each later change of the source's columns is judged when its turn comes.
+            return table.newColumns(rows.stream().limit(1).toList())
+                    .filter(own -> with.apply(own).isPresent());
+        }
         List<Row> fitting = rows.stream()
                 .filter(row -> table.newColumns(List.of(row))
                         .flatMap(with)
@@ -134,8 +151,7 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
                         .isPresent())
                 .toList();
         // Rows that fit by themselves may disagree on a column's type, or together bring what no table can have. Then
-        // the
-        // earlier ones go first.
+        // the earlier ones go first.
         while (true) {
             Optional<Schema> columns = table.newColumns(fitting);
             Schema all = columns.flatMap(with).orElse(null);
@@ -146,6 +162,14 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
                 return columns;
             }
             fitting = agreeing.isEmpty() ? fitting.subList(0, 1) : agreeing;
+        }
+    }
+
+    private static Optional<Schema> created(Schema columns, PrimaryKey.@Nullable ByName key) {
+        try {
+            return Optional.of(key == null ? columns : key.complete(columns)).filter(Destination::isWithinLimit);
+        } catch (TidewaterException lacksAColumnOfTheKey) {
+            return Optional.empty();
         }
     }
 

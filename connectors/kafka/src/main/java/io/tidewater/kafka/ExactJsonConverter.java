@@ -15,6 +15,7 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.components.Versioned;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.storage.Converter;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,10 @@ public final class ExactJsonConverter implements Converter, Versioned {
     static final String REPLACE_NULL = "replace.null.with.default";
     static final String SCHEMA = "schema.content";
 
+    /** Kafka's converter writes these as strings, and reads them as zero. */
+    static final List<String> NAMED_NUMBERS = List.of("NaN", "Infinity", "-Infinity");
+
+    private static final String HAD_DEFAULT = "tidewater.had.default";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** The converter goes by way of a decimal, whose zero has no sign. This one rounds to a zero that has. */
@@ -81,19 +86,53 @@ public final class ExactJsonConverter implements Converter, Versioned {
         var spelling = new Spelling(keepsNulls, wantsDefaults);
         Object schema = envelope.get("schema");
         Object payload = spelling.of(schema, envelope.get("payload"), true);
-        if (!spelling.differs) {
-            return plain;
-        }
+        SchemaAndValue read = spelling.differs ? readAgain(topic, schema, payload) : plain;
+        return new SchemaAndValue(read.schema(), withNamedNumbers(read.value(), payload));
+    }
+
+    private SchemaAndValue readAgain(String topic, @Nullable Object schema, @Nullable Object payload) {
         var exact = new LinkedHashMap<String, @Nullable Object>();
         exact.put("schema", wantsDefaults ? schema : withoutDefaults(schema));
         exact.put("payload", payload);
         return ofEnvelopes.toConnectData(topic, bytesOf(exact));
     }
 
+    @SuppressWarnings("unchecked") // Each element keeps its class.
+    private static @Nullable Object withNamedNumbers(@Nullable Object value, @Nullable Object json) {
+        if (json instanceof String name && NAMED_NUMBERS.contains(name)) {
+            return value instanceof Float
+                    ? (Object) Float.valueOf(name)
+                    : value instanceof Double ? Double.valueOf(name) : value;
+        } else if (value instanceof Struct struct && json instanceof Map<?, ?> members) {
+            struct.schema().fields().forEach(field -> {
+                Object plain = struct.getWithoutDefault(field.name());
+                if (withNamedNumbers(plain, members.get(field.name())) instanceof Number number
+                        && !number.equals(plain)) {
+                    struct.put(field, number);
+                }
+            });
+        } else if (value instanceof List<?> list && json instanceof List<?> elements) {
+            for (int i = 0; i < list.size(); i++) {
+                ((List<@Nullable Object>) list).set(i, withNamedNumbers(list.get(i), elements.get(i)));
+            }
+        } else if (value instanceof Map<?, ?> map && json instanceof Map<?, ?> entries) {
+            ((Map<?, @Nullable Object>) map).replaceAll((key, inner) -> withNamedNumbers(inner, entries.get(key)));
+        }
+        return value;
+    }
+
+    /** Whether the producer gave the field a default, even one that this converter has taken out. */
+    static boolean declaresDefault(Schema field) {
+        return field.defaultValue() != null
+                || (field.parameters() != null && field.parameters().containsKey(HAD_DEFAULT));
+    }
+
     /** A quick look at an envelope, which spares most records a second parsing. */
     static boolean mayBeNeededBy(byte[] bytes) {
         String text = new String(bytes, StandardCharsets.ISO_8859_1);
-        return text.contains("\"default\"") || text.contains("-0");
+        return text.contains("\"default\"")
+                || text.contains("-0")
+                || NAMED_NUMBERS.stream().anyMatch(text::contains);
     }
 
     /** Whether the record has a negative zero or, if nulls count, a null that has a default. */
@@ -176,7 +215,12 @@ public final class ExactJsonConverter implements Converter, Versioned {
             return bare;
         } else if (declared instanceof Map<?, ?> schema) {
             var bare = new LinkedHashMap<@Nullable Object, @Nullable Object>(schema);
-            bare.remove("default");
+            if (bare.remove("default") != null) {
+                var parameters = new LinkedHashMap<@Nullable Object, @Nullable Object>(
+                        bare.get("parameters") instanceof Map<?, ?> own ? own : Map.of());
+                parameters.put(HAD_DEFAULT, "true");
+                bare.put("parameters", parameters);
+            }
             bare.replaceAll((key, inner) -> "parameters".equals(key) ? inner : withoutDefaults(inner));
             return bare;
         }

@@ -12,6 +12,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.client.stream.FormerNames;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.apache.kafka.connect.data.Struct;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * bytes in Base64.
  */
 final class Fitting {
+    private final @Nullable TableDefinition table;
+    private final boolean copiesDatabase;
     private final FormerNames names;
     private final Rounding rounding;
     private final boolean hasBytes;
@@ -35,8 +39,13 @@ final class Fitting {
     /** Release 0.4 made a float column of a float field, which its producer may since have promoted to a double. */
     private final boolean guardsFloats;
 
+    /** The last row that passed {@link #check}. Most have the same key and schema as the one before. */
+    private @Nullable Row checked;
+
     /** @param table is null if it is yet to be created */
     Fitting(@Nullable TableDefinition table, SinkSettings settings) {
+        this.table = table;
+        copiesDatabase = settings.copiesDatabase();
         names = new FormerNames(table == null ? List.of(new Schema(List.of())) : table.schemas());
         rounding = settings.roundingIn(table);
         guardsFloats = names.schema()
@@ -52,6 +61,29 @@ final class Fitting {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "the name " + Lexer.show(name) + " has passed to another column");
         });
+    }
+
+    /** Stops the task unless the table has the row's key. A copy of a database must also have all its columns, null or not. */
+    void check(Row row) {
+        if (row.key().isEmpty()
+                || (checked != null
+                        && checked.key().equals(row.key())
+                        && (!copiesDatabase || row.isTombstone() || Objects.equals(checked.schema(), row.schema())))) {
+            return;
+        }
+        PrimaryKey key = Objects.requireNonNull(table).primaryKey();
+        Set<Integer> given = row.key().stream()
+                .map(name -> names.find(names.top(), name).map(Field::id).orElse(0))
+                .collect(Collectors.toSet());
+        if (key == null
+                || !given.equals(Set.copyOf(key.fieldIds()))
+                || (copiesDatabase && (key.keepFirst() || key.versionFieldId() != null))) {
+            throw Stops.otherKey(row, table);
+        } else if (copiesDatabase && Debezium.bringsColumns(row, names)) {
+            throw new BadRowException("the source has a column that " + table.name() + " neither has nor can gain."
+                    + " Add it, or exclude it in Debezium");
+        }
+        checked = row;
     }
 
     RowBatchBuilder builder(Schema schema) {
@@ -75,8 +107,11 @@ final class Fitting {
         var found = new NewColumns(names.schema());
         try {
             for (Row row : rows) {
-                if (row.record().value() instanceof Struct struct) {
-                    found.declare(type(names.top(), ConnectTypes.typeOf(struct.schema())));
+                if (copiesDatabase && table != null) {
+                    var unused = Debezium.bringsColumns(row, names);
+                }
+                if (row.schema() != null) {
+                    found.declare(type(names.top(), ConnectTypes.typeOf(row.schema())));
                 } else {
                     show(valuesOf(row), found);
                 }
@@ -104,10 +139,10 @@ final class Fitting {
 
     @SuppressWarnings("unchecked") // A struct's members keep their names.
     Map<String, ?> valuesOf(Row row) {
-        var values = row.isJson()
+        var values = row.schema() == null
                 ? row.values()
-                : (Map<String, ?>) Objects.requireNonNull(
-                        DebeziumTypes.read(row.record().valueSchema(), row.values(), names.top(), names));
+                : (Map<String, ?>)
+                        Objects.requireNonNull(DebeziumTypes.read(row.schema(), row.values(), names.top(), names));
         boolean decodes = hasBytes && row.isJson();
         if (names.isEmpty() && !decodes && !guardsFloats && !hasLeadingZeros(values)) {
             return values;

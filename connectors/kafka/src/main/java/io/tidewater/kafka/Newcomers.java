@@ -114,6 +114,8 @@ final class Newcomers implements AutoCloseable {
         sources.forEach((partition, source) -> {
             OffsetAndMetadata commit = commits.get(partition);
             long first = commit != null || settings.startsAtEarliest() ? Progress.NONE : firstPositionOf(partition);
+            // A copy that lacked its first events would lack rows for good, so Kafka must still have them.
+            first = first == Progress.NONE && settings.copiesDatabase() ? 0 : first;
             seen.put(partition, new Placement.Sighting(source, commit, first));
         });
         return seen;

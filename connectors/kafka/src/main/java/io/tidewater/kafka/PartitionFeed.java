@@ -38,6 +38,7 @@ final class PartitionFeed {
     private record Flight(Place from, long bytes, CompletableFuture<Void> stored) {}
 
     private final TopicPartition partition;
+    private final int partitions;
     private final Bookmark start;
     private final Intake intake;
     private final Destination destination;
@@ -70,8 +71,14 @@ final class PartitionFeed {
 
     /** The topic's id must be from before any of the run is fetched. */
     PartitionFeed(
-            TopicPartition partition, Bookmark start, Intake intake, Destination destination, DeadLetters deadLetters) {
+            TopicPartition partition,
+            int partitions,
+            Bookmark start,
+            Intake intake,
+            Destination destination,
+            DeadLetters deadLetters) {
         this.partition = partition;
+        this.partitions = partitions;
         this.start = start;
         this.intake = intake;
         this.destination = destination;
@@ -82,6 +89,11 @@ final class PartitionFeed {
 
     Source source() {
         return progress.source();
+    }
+
+    /** Whether the run has judged change events by another number of the topic's partitions. */
+    boolean countsPartitionsOtherThan(int now) {
+        return now != partitions && destination.settings().copiesDatabase();
     }
 
     Seek seek() {
@@ -168,11 +180,13 @@ final class PartitionFeed {
         return !reusesOffset;
     }
 
-    /** Whether the table may once have had this record. */
-    boolean refills(TableName table, SinkRecord record) {
+    /** Whether the table may once have had this row. A restore also undoes what an operator did about a truncation. */
+    boolean refills(TableName table, Row row) {
+        SinkRecord record = row.record();
         return start.refills().containsKey(table)
-                && !progress.cursorOf(table).isBefore(Cursor.after(record))
-                && !progress.isSkipped(record.originalKafkaOffset());
+                && (row.isTruncation()
+                        || (!progress.cursorOf(table).isBefore(Cursor.after(record))
+                                && !progress.isSkipped(record.originalKafkaOffset())));
     }
 
     /** Each record up to this one is now with its table or reported. */
@@ -233,10 +247,16 @@ final class PartitionFeed {
         if (feed == null) {
             try {
                 StreamWriter writer = Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater");
-                feed = new TableFeed(writer, destination, deadLetters);
+                var events =
+                        destination.settings().copiesDatabase() ? new Debezium(partitions, progress.setTo()) : null;
+                feed = new TableFeed(writer, events, destination, deadLetters);
             } catch (BadRowException noTable) {
                 opening.remove(table);
-                rows.forEach(row -> deadLetters.report(row.record(), noTable));
+                // Without a table, a tombstone has nothing to delete.
+                rows.stream().filter(row -> !row.isTombstone()).forEach(row -> {
+                    Debezium.refuseTruncation(row);
+                    deadLetters.report(row.record(), noTable);
+                });
                 return 0;
             }
             opening.remove(table);

@@ -1,29 +1,31 @@
 package io.tidewater.kafka;
 
-import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.table.PrimaryKey;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
-/** A record, with its value as the client takes it. */
-record Row(SinkRecord record, Map<String, ?> values) {
-    @SuppressWarnings("unchecked") // The client reads any other key as its text.
-    static Row of(SinkRecord record, Conversion conversion) {
-        if (ConnectTypes.valueOf(record.valueSchema(), record.value()) instanceof Map<?, ?> values) {
-            byte[] bytes = Originals.of(record)
-                    .map(original -> (byte[]) original.value())
-                    .orElse(null);
-            if (record.valueSchema() != null) {
-                conversion.check(record, bytes);
-            } else if (bytes != null) {
-                return new Row(record, (Map<String, ?>) OriginalJson.restore(bytes, values));
-            }
-            return new Row(record, (Map<String, ?>) values);
-        }
-        throw new BadRowException("a row needs a struct or a JSON object, and value.converter gave a "
-                + record.value().getClass().getSimpleName());
-    }
+/**
+ * A record, with its values as the client takes them.
+ *
+ * @param schema that of the values, or null for JSON without one
+ * @param key the columns that its table's key must have. It is empty if any table will do
+ */
+record Row(SinkRecord record, @Nullable Schema schema, Map<String, ?> values, List<String> key) {
 
     boolean isJson() {
-        return record.valueSchema() == null;
+        return schema == null;
+    }
+
+    /** It has neither a key nor values. */
+    boolean isTruncation() {
+        return Debezium.TRUNCATION.equals(schema);
+    }
+
+    /** It has only its key and {@value PrimaryKey#DELETE_COLUMN}, so no table can be created from it. */
+    boolean isTombstone() {
+        return record.value() == null;
     }
 }

@@ -57,7 +57,7 @@ final class Sink implements AutoCloseable {
     private final LongSupplier nanos;
     private final long flushNanos;
     private final boolean checksCommits;
-    private final Conversion conversion;
+    private final Envelope envelope;
     private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
 
     /** What the feeds that need a seek have asked their leaders. */
@@ -90,7 +90,7 @@ final class Sink implements AutoCloseable {
         newcomers = new Newcomers(settings, context, client.async(), topics, nanos);
         deadLetters = new DeadLetters(context.errantRecordReporter(), settings.toleratesErrors());
         checksCommits = !settings.states(SinkSettings.ISOLATION);
-        conversion = new Conversion(settings);
+        envelope = new Envelope(settings);
         routing = settings.routing();
         flushNanos = TimeUnit.MILLISECONDS.toNanos(settings.flushMillis());
     }
@@ -252,14 +252,14 @@ final class Sink implements AutoCloseable {
         var refused = new ArrayList<Map.Entry<SinkRecord, BadRowException>>();
         var rows = new LinkedHashMap<TableName, List<Row>>();
         for (SinkRecord record : records) {
-            if (record.value() == null) {
+            if (envelope.ignores(record)) {
                 continue;
             }
             boolean isOld = feed.wasDealtWith(record);
             try {
-                Row row = Row.of(record, conversion);
+                Row row = envelope.open(record);
                 TableName table = routing.tableOf(record.topic(), row.values());
-                if (!isOld || feed.refills(table, record)) {
+                if (!isOld || feed.refills(table, row)) {
                     rows.computeIfAbsent(table, first -> new ArrayList<>()).add(row);
                 }
             } catch (BadRowException bad) {
@@ -288,6 +288,8 @@ final class Sink implements AutoCloseable {
         onEach(partitions, (partition, feed) -> {
             if (!feed.source().equals(sources.get(partition))) {
                 placeAgain(partition, "its topic has been deleted or made again");
+            } else if (feed.countsPartitionsOtherThan(topics.partitionsOf(partition.topic()))) {
+                placeAgain(partition, "its topic has gained partitions");
             }
         });
     }
@@ -404,7 +406,15 @@ final class Sink implements AutoCloseable {
             case READ_AGAIN -> readAgain(partition, reached, broken.getMessage());
             case SEARCH_FROM_START -> readAgain(partition, reached.searchFromStart(), broken.getMessage());
             case PLACE_AGAIN -> placeAgain(partition, broken.getMessage());
-            case STOP -> throw broken;
+            case STOP -> {
+                // An operator who sets the offset to this record must not skip earlier ones unawares.
+                PartitionFeed stopped = feedOf(partition);
+                send(List.of(partition));
+                on(partition, PartitionFeed::awaitStored);
+                if (stopped.equals(feeds.get(partition))) {
+                    throw broken;
+                }
+            }
         }
     }
 
@@ -427,7 +437,8 @@ final class Sink implements AutoCloseable {
     private void begin(TopicPartition partition, Bookmark start) {
         end(partition);
         var intake = new Intake(partition, checksCommits ? topics : null, nanos);
-        feeds.put(partition, new PartitionFeed(partition, start, intake, destination, deadLetters));
+        int partitions = topics.partitionsOf(partition.topic());
+        feeds.put(partition, new PartitionFeed(partition, partitions, start, intake, destination, deadLetters));
     }
 
     private void end(TopicPartition partition) {

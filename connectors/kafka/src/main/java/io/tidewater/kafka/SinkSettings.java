@@ -4,24 +4,34 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+import static org.apache.kafka.common.config.ConfigDef.Type.BOOLEAN;
+import static org.apache.kafka.common.config.ConfigDef.Type.INT;
+import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
+import static org.apache.kafka.common.config.ConfigDef.Type.PASSWORD;
+import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.Rounding;
 import io.tidewater.api.table.PartitionTerm;
+import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.Tidewater;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.NonEmptyString;
 import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.ValidString;
 import org.apache.kafka.common.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +43,10 @@ final class SinkSettings extends AbstractConfig {
     static final String BROKERS = KAFKA + "bootstrap.servers";
     static final String TABLE = "tidewater.table";
     static final String CREATE = "tidewater.create";
+    static final String ENVELOPE = "tidewater.envelope";
+    static final String KEY = "tidewater.create.key";
+    private static final String VERSION_COLUMN = "tidewater.create.version.column";
+    private static final String KEEP = "tidewater.create.keep";
     static final String ISOLATION = "consumer.override.isolation.level";
     static final String PROGRESS_TABLE = "tidewater.progress.table";
     static final String ACCEPT_DEFAULTS = "tidewater.accept.defaults";
@@ -48,82 +62,47 @@ final class SinkSettings extends AbstractConfig {
     }
 
     static ConfigDef definition() {
-        return new ConfigDef()
-                .define(
-                        URL,
-                        ConfigDef.Type.STRING,
-                        NO_DEFAULT_VALUE,
-                        readBy(Tidewater::builder),
-                        HIGH,
-                        "Any of the nodes, separated by commas.")
-                .define(
-                        BROKERS,
-                        ConfigDef.Type.STRING,
-                        NO_DEFAULT_VALUE,
-                        new ConfigDef.NonEmptyString(),
-                        HIGH,
-                        "The brokers that hold the topics, which are asked for the topics' ids and the connector's offsets. Any other setting of an admin client takes the same prefix.")
-                .define(
-                        TABLE,
-                        ConfigDef.Type.STRING,
-                        "${topic}",
-                        readBy(Routing::new),
-                        HIGH,
-                        "A record's table, as namespace.name. It may hold ${topic} and ${value.FIELD}.")
-                .define(
-                        TOKEN,
-                        ConfigDef.Type.PASSWORD,
-                        "",
-                        MEDIUM,
-                        "A token with the write role, or the create role to create tables.")
-                .define(
-                        CA_FILE,
-                        ConfigDef.Type.STRING,
-                        "",
-                        SinkSettings::requireFile,
-                        MEDIUM,
-                        "PEM certificates to trust in place of the JDK's.")
-                .define(
-                        CREATE,
-                        ConfigDef.Type.BOOLEAN,
-                        false,
-                        MEDIUM,
-                        "Creates missing tables, which then gain new fields as columns.")
-                .define(
-                        PARTITION_BY,
-                        ConfigDef.Type.STRING,
-                        "",
-                        unlessBlank(list -> PartitionTerm.split(list).forEach(PartitionTerm::checkSyntax)),
-                        LOW,
-                        "How created tables are partitioned, such as day(at).")
-                .define(
-                        TABLETS,
-                        ConfigDef.Type.INT,
-                        1,
-                        Range.between(1, Limits.MAX_TABLETS_PER_TABLE),
-                        LOW,
-                        "The tablets of a created table.")
-                .define(
-                        PROGRESS_TABLE,
-                        ConfigDef.Type.STRING,
-                        "",
-                        unlessBlank(TableName::parse),
-                        LOW,
-                        "The table that holds the connector's progress. By default it is kafka_progress, in the namespace of the others.")
-                .define(
-                        ACCEPT_DEFAULTS,
-                        ConfigDef.Type.BOOLEAN,
-                        false,
-                        LOW,
-                        "Stores a field's default though the converter or a transform may have put it in place of a null.")
-                .define(CUT_NANOSECONDS, ConfigDef.Type.BOOLEAN, false, LOW, "Cuts times to microseconds.")
-                .define(
-                        FLUSH_MILLIS,
-                        ConfigDef.Type.INT,
-                        1_000,
-                        Range.atLeast(1),
-                        LOW,
-                        "How long rows are gathered before they are sent.");
+        var all = new ConfigDef();
+        all.define(URL, STRING, NO_DEFAULT_VALUE, readBy(Tidewater::builder), HIGH, "Any nodes, separated by commas.");
+        all.define(BROKERS, STRING, NO_DEFAULT_VALUE, new NonEmptyString(), HIGH, "The brokers that hold the topics.");
+        all.define(TABLE, STRING, "${topic}", readBy(Routing::new), HIGH, "A record's table, as namespace.name.");
+        var envelopes = ValidString.in("none", "upsert", "debezium");
+        all.define(ENVELOPE, STRING, "none", envelopes, HIGH, "Whether records are rows, or changes to rows.");
+        all.define(TOKEN, PASSWORD, "", MEDIUM, "A token with the write role, or the create role to create tables.");
+        all.define(CA_FILE, STRING, "", SinkSettings::requireFile, MEDIUM, "The PEM certificates to trust.");
+        all.define(CREATE, BOOLEAN, false, MEDIUM, "Creates missing tables, which then gain new fields as columns.");
+        all.define(KEY, LIST, "", MEDIUM, "The columns of the tables' primary key.");
+        all.define(VERSION_COLUMN, STRING, "", LOW, "The column whose highest value decides among a key's rows.");
+        all.define(KEEP, STRING, "last", ValidString.in("first", "last"), LOW, "Which of a key's rows stands.");
+        var terms = unlessBlank(list -> PartitionTerm.split(list).forEach(PartitionTerm::checkSyntax));
+        all.define(PARTITION_BY, STRING, "", terms, LOW, "How created tables are partitioned, such as day(at).");
+        all.define(TABLETS, INT, 1, Range.between(1, Limits.MAX_TABLETS_PER_TABLE), LOW, "A created table's tablets.");
+        all.define(PROGRESS_TABLE, STRING, "", unlessBlank(TableName::parse), LOW, "Holds the connector's progress.");
+        all.define(ACCEPT_DEFAULTS, BOOLEAN, false, LOW, "Stores a field's default though it may stand for a null.");
+        all.define(CUT_NANOSECONDS, BOOLEAN, false, LOW, "Cuts times to microseconds.");
+        all.define(FLUSH_MILLIS, INT, 1_000, Range.atLeast(1), LOW, "How long rows are gathered before they are sent.");
+        return all;
+    }
+
+    /** Gives each setting that cannot go with the others, and why. */
+    void findConflicts(BiConsumer<String, String> refuse) {
+        boolean hasEnvelope = envelope() != Envelope.Kind.NONE;
+        boolean hasKey = hasEnvelope || !keyColumns().isEmpty();
+        if (copiesDatabase() && toleratesErrors()) {
+            refuse.accept("errors.tolerance", "a change that is left out would leave a wrong row in the copy");
+        }
+        if (hasEnvelope && routing().goesByValue()) {
+            refuse.accept(TABLE, "a tombstone has no value to name its table, so go by ${topic}");
+        }
+        if (hasKey && tablets() > 1) {
+            refuse.accept(TABLETS, "a table with a key has one tablet");
+        }
+        if (!text(VERSION_COLUMN).isEmpty() && (!hasKey || copiesDatabase() || keepsFirst())) {
+            refuse.accept(VERSION_COLUMN, "it needs " + KEY + ", and goes with neither Debezium nor " + KEEP);
+        }
+        if (keepsFirst() && (!hasKey || hasEnvelope)) {
+            refuse.accept(KEEP, "it needs " + KEY + ", and no envelope, since such a table deletes no key");
+        }
     }
 
     private static ConfigDef.Validator readBy(Consumer<String> reader) {
@@ -236,6 +215,28 @@ final class SinkSettings extends AbstractConfig {
 
     boolean creates() {
         return getBoolean(CREATE);
+    }
+
+    Envelope.Kind envelope() {
+        return Envelope.Kind.valueOf(getString(ENVELOPE).toUpperCase(Locale.ROOT));
+    }
+
+    boolean copiesDatabase() {
+        return envelope() == Envelope.Kind.DEBEZIUM;
+    }
+
+    List<String> keyColumns() {
+        return Objects.requireNonNullElse(getList(KEY), List.of());
+    }
+
+    /** The key of a table that is created for rows whose key has these columns, if they have one. */
+    PrimaryKey.@Nullable ByName keyOf(List<String> columns) {
+        String version = text(VERSION_COLUMN).isEmpty() ? null : text(VERSION_COLUMN);
+        return columns.isEmpty() ? null : new PrimaryKey.ByName(columns, version, keepsFirst());
+    }
+
+    private boolean keepsFirst() {
+        return getString(KEEP).equals("first");
     }
 
     List<String> partitionBy() {

@@ -1,5 +1,7 @@
 package io.tidewater.kafka;
 
+import io.tidewater.api.table.PrimaryKey;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -63,6 +65,14 @@ final class Stops {
                 + partition + " before the sink could store them. " + setTo(earliest) + " to go on without them");
     }
 
+    static ConnectException otherKey(Row row, TableDefinition table) {
+        PrimaryKey key = table.primaryKey();
+        String why = "its key is " + String.join(", ", row.key()) + ", but " + table.name()
+                + (key == null ? " has no key" : " has the key " + key.namedIn(table.schema()))
+                + ". Rename the column if the source has done so, or use a new table";
+        return new ConnectException(DeadLetters.cannotStore(row.record(), why));
+    }
+
     /** The record is beyond the table's cursor by its offset, and before it by its leader. */
     static BrokenRun earlierLeader(SinkRecord record, TableName table) {
         String why = "it is from an earlier leader than the last record in " + table + ", as after two unclean leader"
@@ -71,7 +81,7 @@ final class Stops {
         return new BrokenRun(BrokenRun.Remedy.STOP, DeadLetters.cannotStore(record, why));
     }
 
-    private static String setTo(Object offset) {
+    static String setTo(Object offset) {
         return "Stop the connector, and use Connect's PATCH /connectors/NAME/offsets to set this partition's offset to "
                 + offset;
     }

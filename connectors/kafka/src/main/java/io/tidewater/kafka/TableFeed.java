@@ -7,6 +7,7 @@ import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.client.stream.StreamWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class TableFeed {
 
     private record Batch(RowBatch rows, String cursor) {}
 
+    private final @Nullable Debezium events;
     private final Destination destination;
     private final DeadLetters deadLetters;
     private final List<Batch> unsent = new ArrayList<>();
@@ -32,7 +34,11 @@ final class TableFeed {
     private Cursor taken;
     private Cursor cutAt;
 
-    TableFeed(StreamWriter writer, Destination destination, DeadLetters deadLetters) {
+    /** What {@link #events} needs to know of the last record that was taken. It follows the cursor. */
+    private String note;
+
+    TableFeed(StreamWriter writer, @Nullable Debezium events, Destination destination, DeadLetters deadLetters) {
+        this.events = events;
         this.writer = writer;
         this.destination = destination;
         this.deadLetters = deadLetters;
@@ -41,6 +47,7 @@ final class TableFeed {
         builder = fitting.builder(writer.schema());
         taken = stored();
         cutAt = taken;
+        note = events == null ? "" : Objects.toString(writer.cursor(), "").replaceFirst("\\S* ?", "");
     }
 
     Cursor stored() {
@@ -61,6 +68,7 @@ final class TableFeed {
             if (taken.hasLaterLeaderThan(after)) {
                 throw Stops.earlierLeader(row.record(), writer.table().name());
             }
+            String next = events == null ? "" : events.admit(row, note);
             Optional<BadRowException> misfit = tryToAdd(row);
             // A look at the table that changes nothing is the last, since all these rows were written before it.
             while (misfit.isPresent() && !refitted) {
@@ -82,6 +90,7 @@ final class TableFeed {
             }
             misfit.ifPresent(why -> deadLetters.report(row.record(), why));
             taken = after;
+            note = next;
             if (builderBytes >= BATCH_BYTES) {
                 cut(builder.build());
             }
@@ -91,6 +100,7 @@ final class TableFeed {
 
     private Optional<BadRowException> tryToAdd(Row row) {
         try {
+            fitting.check(row);
             builder.addRow(fitting.valuesOf(row));
             return Optional.empty();
         } catch (BadRowException bad) {
@@ -116,7 +126,7 @@ final class TableFeed {
 
     private void cut(RowBatch rows) {
         if (!taken.equals(cutAt)) {
-            unsent.add(new Batch(rows, taken.toString()));
+            unsent.add(new Batch(rows, (taken + " " + note).strip()));
         }
         cutAt = taken;
         builderBytes = 0;

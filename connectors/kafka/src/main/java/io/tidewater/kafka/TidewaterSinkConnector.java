@@ -49,7 +49,9 @@ public final class TidewaterSinkConnector extends SinkConnector {
             }
         }
         if (values.values().stream().allMatch(value -> value.errorMessages().isEmpty())) {
-            tryClusters(new SinkSettings(given), refuse);
+            var own = new SinkSettings(given);
+            own.findConflicts(refuse);
+            tryClusters(own, refuse);
         }
         return new Config(new ArrayList<>(values.values()));
     }

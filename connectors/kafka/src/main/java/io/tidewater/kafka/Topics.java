@@ -19,6 +19,9 @@ interface Topics extends AutoCloseable {
     /** The ids now, which tell a topic from an earlier one of its name. A topic that does not exist is left out. */
     Map<String, Uuid> fetchIds(Set<String> topics);
 
+    /** How many the topic had when {@link #fetchIds} last found it. */
+    int partitionsOf(String topic);
+
     String clusterId();
 
     /** Leaves out the partitions whose topic does not exist, and refuses a topic that has no id. */

@@ -171,7 +171,7 @@ class ExactJsonConverterTest {
 
     private final class Collector extends SinkTask {
         final List<String> rows = new ArrayList<>();
-        private Conversion conversion;
+        private Envelope envelope;
 
         @Override
         public void start(Map<String, String> unused) {
@@ -182,13 +182,12 @@ class ExactJsonConverterTest {
                     "value.converter",
                     converter.getClass().getName()));
             converterSettings().forEach((key, value) -> settings.put("value.converter." + key, value));
-            conversion = new Conversion(new SinkSettings(settings));
+            envelope = new Envelope(new SinkSettings(settings));
         }
 
         @Override
         public void put(Collection<SinkRecord> records) {
-            records.forEach(
-                    record -> rows.add(Row.of(record, conversion).values().toString()));
+            records.forEach(record -> rows.add(envelope.open(record).values().toString()));
         }
 
         @Override

@@ -30,6 +30,11 @@ final class FakeBrokers implements Topics {
     }
 
     @Override
+    public int partitionsOf(String topic) {
+        return 1;
+    }
+
+    @Override
     public boolean mayBeCompacted(String topic) {
         return false;
     }

@@ -15,6 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.json.JsonConverter;
@@ -55,6 +56,10 @@ final class FakeTopic implements Topics {
     boolean hasId = true;
     long openTransaction = Long.MAX_VALUE;
     int leaderEpoch;
+
+    /** What the brokers say. Only the first is ever read. */
+    int partitions = 1;
+
     private int incarnation = 1;
 
     FakeTopic(String name) {
@@ -68,6 +73,10 @@ final class FakeTopic implements Topics {
 
     /** The value is what a converter and transforms have made of the bytes. */
     void write(Object value, byte[] bytes) {
+        write(SchemaAndValue.NULL, null, value, bytes);
+    }
+
+    void write(SchemaAndValue key, byte[] keyBytes, Object value, byte[] bytes) {
         var schema = value instanceof Struct struct ? struct.schema() : null;
         var original = new ConsumerRecord<byte[], byte[]>(
                 partition.topic(),
@@ -77,12 +86,12 @@ final class FakeTopic implements Topics {
                 TimestampType.CREATE_TIME,
                 0,
                 0,
-                null,
+                keyBytes,
                 bytes,
                 new RecordHeaders(),
                 Optional.of(leaderEpoch));
         var converted = new SinkRecord(partition.topic(), 0, null, null, schema, value, end)
-                .newRecord(renamed, 0, null, null, schema, value, null);
+                .newRecord(renamed, 0, key.schema(), key.value(), schema, value, null);
         records.put(end++, new InternalSinkRecord(new ProcessingContext<>(original), converted));
     }
 
@@ -130,6 +139,11 @@ final class FakeTopic implements Topics {
 
     void forgetCommit() {
         commit(-1);
+    }
+
+    @Override
+    public int partitionsOf(String topic) {
+        return partitions;
     }
 
     @Override

@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tidewater.api.schema.Type;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -970,21 +968,5 @@ class ProgressTest extends SinkScenarios {
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThatThrownBy(() -> worker(settings).catchUp()).hasMessageContaining(why);
         }
-    }
-
-    /** As Connect does, it tells the connector first. */
-    private void setOffset(long offset, String... settings) {
-        alter(Map.of(topic.partition, offset), settings);
-        topic.commit(offset);
-    }
-
-    /** Connect names only the partitions that have a commit. */
-    private void reset(String... settings) {
-        alter(topic.committed < 0 ? Map.of() : Collections.singletonMap(topic.partition, null), settings);
-        topic.forgetCommit();
-    }
-
-    private void alter(Map<TopicPartition, Long> offsets, String... settings) {
-        new OffsetChanges(new Inventory(client.async(), new SinkSettings(settings(settings))), topic).record(offsets);
     }
 }

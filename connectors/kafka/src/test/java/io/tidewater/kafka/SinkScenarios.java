@@ -4,10 +4,12 @@ import io.tidewater.client.Tidewater;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +80,22 @@ abstract class SinkScenarios {
         }
         settings.values().remove("");
         return settings;
+    }
+
+    /** As Connect does, it tells the connector first. */
+    void setOffset(long offset, String... settings) {
+        alter(Map.of(topic.partition, offset), settings);
+        topic.commit(offset);
+    }
+
+    /** Connect names only the partitions that have a commit. */
+    void reset(String... settings) {
+        alter(topic.committed < 0 ? Map.of() : Collections.singletonMap(topic.partition, null), settings);
+        topic.forgetCommit();
+    }
+
+    void alter(Map<TopicPartition, Long> offsets, String... settings) {
+        new OffsetChanges(new Inventory(client.async(), new SinkSettings(settings(settings))), topic).record(offsets);
     }
 
     static List<Long> ids(String table) {

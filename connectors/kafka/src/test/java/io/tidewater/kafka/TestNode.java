@@ -2,6 +2,7 @@ package io.tidewater.kafka;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.blob.BlobServer;
 import io.tidewater.blob.Profile;
 import io.tidewater.client.Tidewater;
@@ -64,9 +65,14 @@ record TestNode(BlobServer blob, NodeServer server, Tidewater client) implements
             cursors.put(stream.name(), open(table, stream.name()).cursor());
         }
         RowBatch rows = client.scan(table).readAll();
+        TableDefinition model = client.describeTable(table);
         return () -> {
             client.dropTable(table);
-            client.createTable(table, rows.schema().toString());
+            if (model.primaryKey() == null) {
+                client.createTable(table, rows.schema().toString());
+            } else {
+                client.await(client.async().tables().createLike(model.name(), model, null, null));
+            }
             client.await(open(table, "restored").append(rows));
             cursors.forEach((stream, cursor) -> client.await(open(table, stream).saveCursor(cursor)));
         };

@@ -1,0 +1,237 @@
+package io.tidewater.kafka;
+
+import static io.tidewater.api.table.PrimaryKey.DELETE_COLUMN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.schema.Field;
+import io.tidewater.client.stream.FormerNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads Debezium's change events, and stops at each one after which a table could differ from its source. A key's last event stands,
+ * so the copy is right as long as every change has an event, and a key's events lie in one partition. An instance follows one
+ * partition's events for one table.
+ */
+final class Debezium {
+    /** Marks the row that stands for a truncation. */
+    static final Schema TRUNCATION = SchemaBuilder.struct().name("truncation").build();
+
+    private static final String COPY_AGAIN = "Copy the table again, as \"Copying a database\" in the manual says";
+
+    /** Stands for a large value that an update has left as it was. Arrays have it in their elements' type. */
+    private static final String UNAVAILABLE = "__debezium_unavailable_value";
+
+    private static final byte[] UNAVAILABLE_BYTES = UNAVAILABLE.getBytes(UTF_8);
+    private static final String UNAVAILABLE_UUID =
+            UUID.nameUUIDFromBytes(UNAVAILABLE_BYTES).toString();
+    private static final Set<String> MARKED_ELEMENTS = Set.of(
+            "STRING",
+            "BYTES",
+            "INT32",
+            "INT64",
+            "io.debezium.data.Uuid",
+            "io.debezium.data.Json",
+            "io.debezium.time.Date");
+    private static final List<String> LARGE_TYPES =
+            List.of("io.debezium.data.Bits", "io.debezium.data.geometry.Geo", "io.debezium.data.Sparse");
+    private static final String IN_SNAPSHOT = "+";
+
+    private final int partitions;
+    private final long confirmedOffset;
+    private @Nullable Schema keySchema;
+    private String keyHash = "";
+
+    /** @param confirmedOffset the one that an operator has last set, and so vouched for */
+    Debezium(int partitions, long confirmedOffset) {
+        this.partitions = partitions;
+        this.confirmedOffset = confirmedOffset;
+    }
+
+    static Struct eventIn(SinkRecord record) {
+        if (record.value() instanceof Struct event
+                && List.of("op", "after", "source").stream()
+                        .allMatch(name -> event.schema().field(name) != null)) {
+            return event;
+        }
+        throw new BadRowException("it is not a change event with a schema. Read only the topics of tables, through"
+                + " converters with schemas, and with no transform that unwraps the events");
+    }
+
+    /** Gives null if the event deletes its row. */
+    @SuppressWarnings("unchecked") // A struct's members have names.
+    static @Nullable Map<String, ?> rowAfter(Struct event) {
+        Object op = event.get("op");
+        if ("d".equals(op)) {
+            return null;
+        }
+        if (!List.of("c", "r", "u").contains(String.valueOf(op))
+                || !(event.get("after") instanceof Struct after)) {
+            throw new BadRowException("an event with the op " + op + " and this \"after\" changes no row");
+        }
+        var row = (Map<String, ?>) Objects.requireNonNull(ConnectTypes.valueOf(after.schema(), after));
+        boolean lacksOldRow = "u".equals(op) && (event.schema().field("before") == null || event.get("before") == null);
+        for (var field : after.schema().fields()) {
+            Object value = row.get(field.name());
+            if (field.name().strip().equalsIgnoreCase(DELETE_COLUMN)) {
+                throw new BadRowException("Tidewater keeps this name for itself, so rename or exclude the column")
+                        .within(field.name());
+            } else if (value == null ? lacksOldRow && hasNoPlaceholder(field.schema()) : isUnavailable(value)) {
+                throw new BadRowException("the event may lack a large value here, which the update left as it was."
+                                + " In PostgreSQL, run ALTER TABLE ... REPLICA IDENTITY FULL. " + COPY_AGAIN)
+                        .within(field.name());
+            }
+        }
+        return row;
+    }
+
+    /** Whether a value may be large, and is then sent as a null when it is unavailable. */
+    private static boolean hasNoPlaceholder(Schema column) {
+        if (column.type() != Schema.Type.ARRAY) {
+            return column.name() != null && LARGE_TYPES.stream().anyMatch(column.name()::startsWith);
+        }
+        Schema element = column.valueSchema();
+        return !MARKED_ELEMENTS.contains(
+                Objects.requireNonNullElse(element.name(), element.type().name()));
+    }
+
+    private static boolean isUnavailable(@Nullable Object value) {
+        if (value instanceof Map<?, ?> entries) {
+            return entries.containsKey(UNAVAILABLE);
+        } else if (value instanceof List<?> list && list.size() == UNAVAILABLE_BYTES.length) {
+            return IntStream.range(0, list.size())
+                    .allMatch(i -> list.get(i) instanceof Number code && code.longValue() == UNAVAILABLE_BYTES[i]);
+        } else if (value instanceof List<?> list) {
+            return list.size() == 1 && (UNAVAILABLE_UUID.equals(list.get(0)) || isUnavailable(list.get(0)));
+        }
+        return value instanceof byte[] bytes
+                ? Arrays.equals(bytes, UNAVAILABLE_BYTES)
+                : UNAVAILABLE.equals(value) || ("{\"" + UNAVAILABLE + "\":\"" + UNAVAILABLE + "\"}").equals(value);
+    }
+
+    /** A delete by a filter is not fenced as a stream is, so a zombie that made one could remove its successor's rows. */
+    static void refuseTruncation(Row row) {
+        if (row.isTruncation()) {
+            throw stop(
+                    row.record(),
+                    "the source table was truncated. " + COPY_AGAIN + ". If the topic has one partition, you may"
+                            + " instead delete all the table's rows, and go on: "
+                            + Stops.setTo(row.record().originalKafkaOffset() + 1));
+        }
+    }
+
+    /**
+     * Throws unless the event may be the next, and gives the note that its cursor must keep.
+     *
+     * @param note that of the last event: a hash of its key's schema, and whether a snapshot goes on after it
+     */
+    String admit(Row row, String note) {
+        refuseTruncation(row);
+        SinkRecord record = row.record();
+        byte[] key = (byte[]) Originals.of(record).map(ConsumerRecord::key).orElse(null);
+        // The table may already have this key's later events, from the partition where it now belongs.
+        if (key != null && Utils.toPositive(Utils.murmur2(key)) % partitions != record.originalKafkaPartition()) {
+            throw stop(
+                    record,
+                    "its key belongs in another partition, so its events have no order. The topic has gained"
+                            + " partitions, or Debezium does not use Kafka's own partitioner. " + COPY_AGAIN);
+        }
+        String snapshot = snapshotOf(record);
+        if (!note.isEmpty() && record.originalKafkaOffset() != confirmedOffset) {
+            String setHere = Stops.setTo(record.originalKafkaOffset());
+            if (snapshot.startsWith("first") || (!snapshot.isEmpty() && !note.endsWith(IN_SNAPSHOT))) {
+                throw stop(
+                        record,
+                        "Debezium has begun another snapshot, which does not tell what was deleted before it. "
+                                + COPY_AGAIN + ". If no delete has been missed, you may instead go on: " + setHere);
+            } else if (partitions > 1 && !note.replace(IN_SNAPSHOT, "").equals(hashOf(record.keySchema()))) {
+                throw stop(
+                        record,
+                        "the key's schema has changed, which moves keys to other partitions. " + COPY_AGAIN
+                                + ". Once every partition has stored its earlier events, you may instead go on: "
+                                + setHere);
+            }
+        }
+        return hashOf(record.keySchema()) + (snapshot.isEmpty() || snapshot.startsWith("last") ? "" : IN_SNAPSHOT);
+    }
+
+    /** Empty unless a snapshot has read the row. An incremental one misses nothing, since it runs beside the changes. */
+    private static String snapshotOf(SinkRecord record) {
+        return record.value() instanceof Struct event
+                        && "r".equals(event.get("op"))
+                        && event.get("source") instanceof Struct source
+                        && source.schema().field("snapshot") != null
+                        && source.get("snapshot") instanceof String stage
+                        && !stage.equals("incremental")
+                ? stage
+                : "";
+    }
+
+    private String hashOf(Schema key) {
+        if (!key.equals(keySchema)) {
+            keySchema = key;
+            keyHash = Integer.toHexString(key.fields().stream()
+                    .map(field -> Arrays.asList(
+                            field.name(),
+                            field.schema().type(),
+                            field.schema().name(),
+                            field.schema().parameters()))
+                    .toList()
+                    .toString()
+                    .hashCode());
+        }
+        return keyHash;
+    }
+
+    /** Says whether the table lacks some of the row's columns. It throws if gaining them would leave earlier rows wrong. */
+    static boolean bringsColumns(Row row, FormerNames names) {
+        Set<Field> filled = new HashSet<>();
+        var lacking = new ArrayList<org.apache.kafka.connect.data.Field>();
+        for (var field : Objects.requireNonNull(row.schema()).fields()) {
+            Optional<Field> column = names.find(names.top(), field.name());
+            if (column.isPresent() && !filled.add(column.get())) {
+                throw new BadRowException("two of the source's columns go here. If one is new, add it")
+                        .within(column.get().name());
+            } else if (column.isEmpty() && !names.wasDropped(names.top(), field.name())) {
+                lacking.add(field);
+            }
+        }
+        for (var field : lacking) {
+            List<String> gone = names.schema().fields().stream()
+                    .filter(column -> !filled.contains(column) && !column.name().equals(DELETE_COLUMN))
+                    .map(Field::name)
+                    .toList();
+            if (!gone.isEmpty()) {
+                throw new BadRowException("the source has this new column, and lacks " + gone + ". If one was renamed,"
+                                + " run tidewater table rename-column, and otherwise drop-column or add-column")
+                        .within(field.name());
+            } else if (!field.schema().isOptional() || ExactJsonConverter.declaresDefault(field.schema())) {
+                throw new BadRowException("the source gave this new column a default, and sends no event for the rows"
+                                + " that got it. Run tidewater table add-column, and then have those rows sent again,"
+                                + " by an update or an incremental snapshot")
+                        .within(field.name());
+            }
+        }
+        return !lacking.isEmpty();
+    }
+
+    private static BrokenRun stop(SinkRecord record, String why) {
+        return new BrokenRun(BrokenRun.Remedy.STOP, DeadLetters.cannotStore(record, why));
+    }
+}

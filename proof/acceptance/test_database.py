@@ -1,0 +1,256 @@
+"""The recipe of docs/databases.md keeps Iceberg tables equal to PostgreSQL's, or stops and says why."""
+
+import json
+import math
+import os
+import random
+import re
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from datetime import date, datetime
+from decimal import Decimal
+from functools import partial
+from pathlib import Path
+from typing import Any
+from uuid import UUID
+
+import pytest
+import tidewater
+from tidewater import TidewaterError
+
+from conftest import running
+from harness import ROOT, SERVERS, DevCluster, answers, wait_until
+from kafka_cluster import Kafka, ask_worker
+from postgres import Postgres
+from test_kafka import await_failure
+
+MANUAL = (ROOT / "docs/databases.md").read_text()
+[WHOLE_ROWS] = re.findall(r"```sql\n(.*?)```", MANUAL, re.DOTALL)
+LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 400) n)"
+
+# Each column of `orders`, with a value and what a reader of the copy must find for it.
+TYPES: dict[str, tuple[str, Any]] = {
+    "small smallint": ("-7", -7),
+    "price numeric(10,2)": ("19.90", Decimal("19.90")),
+    "exact numeric": ("0.000000000000000000001", "0.000000000000000000001"),
+    "ratio double precision": ("'-0'", -0.0),
+    "weight real": ("'-Infinity'", -math.inf),
+    "scores float8[]": ("array[0.1, 'Infinity'::float8]", [0.1, math.inf]),
+    "paid boolean default true": ("null", None),
+    "born date": ("'1969-07-20'", date(1969, 7, 20)),
+    "seen timestamp": ("'2026-03-04 10:00:00.123456'", datetime.fromisoformat("2026-03-04T10:00:00.123456")),
+    "due timestamp(0)": ("'1901-01-01 00:00:01'", datetime.fromisoformat("1901-01-01T00:00:01")),
+    "sent timestamptz": ("'2026-03-04 12:00:00.5+02'", datetime.fromisoformat("2026-03-04T10:00:00.5Z")),
+    "opens time": ("'13:05:00.25'", "13:05:00.250000"),
+    "lasts interval": ("'1 month 2 days'", "P0Y1M2DT0H0M0S"),
+    "token uuid": (f"'{UUID(int=7)}'", UUID(int=7)),
+    "extra jsonb": ("""'{"a": [1, 12345678901234567890]}'""", '{"a": [1, 12345678901234567890]}'),
+    "photo bytea": (r"'\x00ff'", b"\x00\xff"),
+    "tags text[]": ("array['a', null]", ["a", None]),
+    "days date[]": ("array['2026-03-04'::date]", [date(2026, 3, 4)]),
+    "host inet": ("'10.0.0.1'", "10.0.0.1"),
+    "state mood": ("'glad'", "glad"),
+}
+
+
+class Copy:
+    def __init__(self, postgres: Postgres, kafka: Kafka, dev: DevCluster, client: tidewater.Client):
+        self.postgres, self.kafka, self.dev, self.client = postgres, kafka, dev, client
+        self.random = random.Random(1)
+        self.next_id = 1000
+        shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)
+        shutil.copytree(SERVERS / "debezium-connector-postgres", kafka.plugins / "debezium")
+        self.worker = kafka.start_worker("first")
+
+    def submit(self, name: str, more: dict[str, object], called: str | None = None) -> None:
+        [text] = re.findall(rf"/connectors/{name}/config .*? -d '(.*?)'\n```", MANUAL, re.DOTALL)
+        text = text.replace("5432", str(self.postgres.port)).replace("127.0.0.1:9092", self.kafka.address)
+        settings = json.loads(text.replace("http://127.0.0.1:7400", self.dev.env["TIDEWATER_URL"])) | more
+        ask_worker(self.worker, "PUT", f"/connectors/{called or name}/config", settings)
+
+    def change(self) -> None:
+        """Few keys, so that most changes meet an earlier one of their row."""
+        script = []
+        for _ in range(60):
+            key, self.next_id = self.random.randrange(200), self.next_id + 1
+            item = f"(order_id, day) = ({key % 9}, date '2026-01-01' + {key % 5})"
+            script += self.random.choices(
+                [
+                    f"insert into orders (id, n) values ({key}, 0) on conflict (id) do update set n = orders.n + 1",
+                    f"update orders set n = {self.next_id} where id between {key} and {key + 5}",
+                    f"update orders set id = {self.next_id} where id = {key}",
+                    f"delete from orders where id = {key}",
+                    f"begin; delete from orders where id < {key}; rollback",
+                    f"insert into items values ({key % 9}, date '2026-01-01' + {key % 5}, 0) on conflict do nothing",
+                    f"update items set n = {self.next_id} where {item}",
+                    f"delete from items where {item}",
+                ],
+                k=3,
+            )
+        self.postgres.run(";\n".join(script))
+
+    def await_equal(self, table: str, columns: str) -> None:
+        """Reads through the Iceberg catalog, with PyIceberg."""
+        query = f"select coalesce(json_agg(json_build_array({columns})), '[]') from {table}"
+        expected = sorted(map(json.dumps, json.loads(self.postgres.run(query))))
+        found: list[str] = []
+
+        def is_equal() -> bool:
+            time.sleep(0.5)
+            try:
+                self.client.checkpoint(f"shop.{table}")
+            except TidewaterError as error:
+                assert error.code == "no_such_table", error
+                return False
+            rows = self.dev.read_through_catalog(f"shop.{table}").to_pylist()
+            found[:] = sorted(json.dumps([row.get(name) for name in columns.split(", ")], default=str) for row in rows)
+            return found == expected
+
+        try:
+            wait_until(is_equal, f"the copy of {table}")
+        finally:
+            assert found == expected, ask_worker(self.worker, "GET", "/connectors?expand=status")
+
+    def restart(self, connector: str) -> None:
+        ask_worker(self.worker, "POST", f"/connectors/{connector}/restart?includeTasks=true")
+
+
+@pytest.fixture
+def copy(dev: DevCluster, tmp_path: Path) -> Iterator[Copy]:
+    for postgres in running(Postgres(tmp_path)):
+        for kafka in running(Kafka(tmp_path / "kafka")):
+            with tidewater.connect(dev.env["TIDEWATER_URL"]) as client:
+                yield Copy(postgres, kafka, dev, client)
+
+
+def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> None:
+    names = [column.split()[0] for column in TYPES]
+    values = ", ".join(value for value, _ in TYPES.values())
+    copy.postgres.run(f"""
+        create type mood as enum ('glad', 'sad');
+        create table orders (id serial primary key, n int, body text, old text, {", ".join(TYPES)});
+        {WHOLE_ROWS}
+        create table items (order_id int, day date, n int not null, primary key (order_id, day));
+        insert into orders (id, n, body, old) select n, n, {LARGE}, 'x' from generate_series(0, 199, 10) n;
+        insert into orders (id, {", ".join(names)}) values (-1, {values});
+        insert into items values (1, '2026-01-02', 0)""")
+    copy.submit("postgres", {"topic.creation.default.partitions": 3})
+    copy.submit("shop", {})
+
+    def check(columns: str) -> None:
+        copy.await_equal("orders", f"id, n, body, paid, {columns}")
+        copy.await_equal("items", "order_id, day, n")
+
+    check("old")
+    copy.postgres.run(f"insert into orders (id, {', '.join(names)}) values (-2, {values})")
+    copy.change()
+    check("old")
+    # One row came by the snapshot, and one from the database's log.
+    typed = copy.dev.read_through_catalog("shop.orders").sort_by("id").slice(0, 2).select(names).to_pylist()
+    assert typed == [{name: found for name, (_, found) in zip(names, TYPES.values(), strict=True)}] * 2
+    assert str(typed[0]["ratio"]) == "-0.0"
+    copy.postgres.run("update orders set ratio = 'NaN' where id = -1")
+    wait_until(lambda: copy.client.scan("shop.orders", where="ratio = 'NaN'").to_arrow().num_rows, "a NaN")
+
+    # Once Debezium has saved an offset beyond its snapshot, it does not take another.
+    def has_saved_offset() -> bool:
+        offsets = ask_worker(copy.worker, "GET", "/connectors/postgres/offsets")["offsets"]
+        return bool(offsets) and "snapshot" not in offsets[0]["offset"]
+
+    wait_until(has_saved_offset, "Debezium to save its offset")
+    copy.postgres.run("alter table orders add note text, alter n type bigint")
+    copy.postgres.run("update orders set note = 'new', n = 5000000000 where id % 3 = 0; alter table orders drop old")
+    copy.change()
+    time.sleep(1)
+    copy.kafka.processes["first"].kill()
+    copy.change()
+    copy.worker = copy.kafka.start_worker("second")
+    check("note")
+
+    # One of them owns each table.
+    for number, url in enumerate(copy.dev.env["TIDEWATER_URL"].split(",")):
+        copy.change()
+        time.sleep(0.5)
+        os.kill(copy.dev.pids()[f"node-{number}"], signal.SIGKILL)
+        copy.change()
+        wait_until(partial(answers, f"{url}/readyz"), "the node to come back")
+    check("note")
+
+    for method, step in [("PUT", "stop"), ("DELETE", "offsets"), ("PUT", "resume")]:
+        ask_worker(copy.worker, method, f"/connectors/shop/{step}")
+    copy.change()
+    check("note")
+
+
+def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: Copy) -> None:
+    large = {
+        "text": LARGE,
+        "bytea": f"{LARGE}::bytea",
+        "jsonb": f"to_jsonb({LARGE})",
+        "text[]": f"array[{LARGE}]",
+        "int[]": "(select array_agg(hashtext(n::text)) from generate_series(1, 4000) n)",
+        # Debezium sends a null for these, and no placeholder.
+        "float8[]": "(select array_agg(random()) from generate_series(1, 4000))",
+        "varbit": f"('x' || {LARGE})::varbit",
+        "uuid[]": "(select array_agg(md5(n::text)::uuid) from generate_series(1, 1000) n)",
+    }
+    stops = {
+        "truncated": ("truncate truncated; insert into truncated values (2, 2)", "was truncated"),
+        "filled": ("alter table filled add m int default 5; insert into filled values (2, 2, null)", "add-column"),
+        "renamed": ("alter table renamed rename n to m; insert into renamed values (2, 2)", "rename-column"),
+        "keyless": ("alter table keyless drop constraint keyless_pkey; insert into keyless values (2, 2)", "no key"),
+    }
+    script = ["create table signals (id text primary key, type text, data text)"]
+    for table in stops:
+        script += [f"create table {table} (id int primary key, n int)", f"insert into {table} values (1, 1)"]
+    for number, (kind, value) in enumerate(large.items()):
+        table = f"large{number}"
+        script += [f"create table {table} (id int primary key, n int, body {kind})"]
+        script += [f"insert into {table} values (1, 1, {value})"]
+        stops[table] = (f"update {table} set n = 2", "REPLICA IDENTITY FULL")
+    copy.postgres.run(";\n".join(script))
+    copy.submit("postgres", {"signal.data.collection": "public.signals"})
+    for table in stops:
+        copy.submit("shop", {"topics.regex": f"pg.public.{table}", "tasks.max": 1}, table)
+    for table in stops:
+        copy.await_equal(table, "id, n")
+
+    copy.postgres.run(";\n".join(change for change, _ in stops.values()))
+    for table, (_, words) in stops.items():
+        await_failure(copy.worker, table, words)
+        assert copy.client.scan(f"shop.{table}", columns=["id", "n"]).to_arrow().to_pylist() == [{"id": 1, "n": 1}]
+
+    def snapshot(table: str) -> None:
+        data = json.dumps({"data-collections": [f"public.{table}"], "type": "incremental"})
+        copy.postgres.run(f"insert into signals values ('{table}', 'execute-snapshot', '{data}')")
+
+    copy.dev.run("table", "add-column", "shop.filled", "m", "long")
+    copy.restart("filled")
+    snapshot("filled")
+    copy.await_equal("filled", "id, n, m")
+
+    copy.dev.run("table", "rename-column", "shop.renamed", "n", "m")
+    copy.restart("renamed")
+    copy.await_equal("renamed", "id, m")
+
+    copy.client.delete("shop.truncated", "id is not null")
+    ask_worker(copy.worker, "PUT", "/connectors/truncated/stop")
+    past = {"partition": {"kafka_topic": "pg.public.truncated", "kafka_partition": 0}, "offset": {"kafka_offset": 2}}
+    ask_worker(copy.worker, "PATCH", "/connectors/truncated/offsets", {"offsets": [past]})
+    ask_worker(copy.worker, "PUT", "/connectors/truncated/resume")
+    copy.await_equal("truncated", "id, n")
+
+    copy.postgres.run(WHOLE_ROWS.replace("orders", "large0"))
+    for connector in ("postgres", "large0"):
+        ask_worker(copy.worker, "PUT", f"/connectors/{connector}/stop")
+    wait_until(lambda: "t" not in copy.postgres.run("select active from pg_replication_slots"), "Debezium to stop")
+    copy.kafka.ask("delete", "pg.public.large0")
+    copy.dev.run("table", "drop", "shop.large0", "--yes")
+    for connector in ("postgres", "large0"):
+        ask_worker(copy.worker, "PUT", f"/connectors/{connector}/resume")
+    snapshot("large0")
+    copy.await_equal("large0", "id, n, body")
+    copy.postgres.run("update large0 set n = 3")
+    copy.await_equal("large0", "id, n, body")
