@@ -106,6 +106,8 @@ A snapshot's summary gains `tidewater.superseded-records` and `tidewater.marker-
 
 ## Versions on demand
 
+This was [built as it stands](../table/versions-on-demand.md).
+
 A merge without a version is an existing state: `merged` without `published`. Only the rule is new.
 
 ```cddl
@@ -116,7 +118,7 @@ namespace = {..., ? publishes_every_merge: bool}           ; absent: false
 Every shard has every namespace's rules, so the home decides alone. A keyed table publishes at every merge whatever they say. Below level 5 nodes publish as 0.4 does, since a node of 0.4 could not keep the rule, and its `table locations` cannot build a version.
 
 With every node down, `table locations` stores the missing version under `offline/<table's hash>/<time>/`, in the first bucket. Nodes sweep and commit only under `objects/`, so they can take it neither for an orphan nor for a version.
-No record names it. It points to data files that maintenance may replace once nodes are back, so the first shard's owner deletes such folders after `retention`. That also keeps an erased row's bounds from staying in a manifest there.
+No record names it. It points to data files that maintenance may replace once nodes are back, so the first shard's owner files such folders as trash, for `retention`. That also keeps an erased row's bounds from staying in a manifest there.
 Backups leave the folder out, and `verify` does not count it as strays.
 
 Opens that ride on the next write need no record. Nor do zones, if they travel in pings: only a heartbeat's `status` would need `? zone: text`.

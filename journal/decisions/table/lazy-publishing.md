@@ -1,4 +1,4 @@
-Superseded as the default by [K9](../../bugs/table/k9-stored-table-an-hour-old.md).
+Superseded by [versions on demand](versions-on-demand.md). Before that it was withdrawn as the default by [K9](../../bugs/table/k9-stored-table-an-hour-old.md).
 
 # Publishing background merges lazily
 
