@@ -21,6 +21,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Modelling the chain of segments, with splits, packs and losses](decisions/log/modelling-segments.md)
 - [Only the last release rolls, and nodes serve only at its level or above](decisions/log/only-the-last-release-rolls.md)
 - [What earlier designs teach about retries, abandonment and fences](decisions/log/prior-designs.md) What did Lance and SlateDB learn about retries and fences?
+- [Proof of ownership by a shared read](decisions/log/proof-by-a-shared-read.md) Why does a look-up not write to the log, and why does it not simply wait for the next write?
 - [A log as a chain of segments, with several writes in flight](decisions/log/segments.md)
 - [Shards per node](decisions/log/shards-per-node.md) How many logs should a node have?
 - [A log that has lost its end](decisions/log/short-logs.md) How is a log that has lost its end noticed?
@@ -83,6 +84,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A folder for each table, in any bucket](decisions/table/table-folders.md) Where do a table's files lie?
 - [Maintaining 30,000 tables on a request budget](decisions/table/table-maintenance.md) When are files compacted? (superseded in part)
 - [A transaction lives at its table's home, and commits as one append or as staged data files](decisions/table/transactions.md)
+- [Versions on demand](decisions/table/versions-on-demand.md) Why does a background merge get no Iceberg version, and what made that safe as the default?
 
 ### Membership and placement
 
@@ -141,6 +143,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Primary keys are resolved when a version is made, into position deletes](decisions/lake/primary-keys.md)
 - [The row encoding, and reading Arrow without Arrow's vectors](decisions/lake/row-encoding.md) Why a native row encoding?
 - [Scans that wait, park and move](decisions/lake/scans-that-wait.md) How do scans share threads and memory?
+- [Tables at rest](decisions/lake/tables-at-rest.md) Why are some partitions joined more readily than the doubling rule allows?
 
 ### Stock readers
 

@@ -13,8 +13,8 @@ It also saved less than it seemed to. Opening a stream was a look-up, and a new 
 | who | gets the merges by |
 | --- | --- |
 | the catalog, a `base_only` scan, a checkpoint | as before: they publish first, or fail with a retry signal |
-| `table describe`, `GET /v1/tables/T` | `with_merges: false`, which publishes first but goes on after 3 s |
-| a writer's `describe_table` | nothing. It needs only the definition |
+| `table describe`, `GET /v1/tables/T`, a plain `describe_table` | as before: they publish first, but go on after 3 s |
+| a writer | nothing. It sends `with_merges: false`, which a node of 0.4 takes too |
 | a change to the table | publishing first, so that a widening's rewrite or a new sort order finds the files |
 | a retention | publishing at each of its looks |
 | `table locations` | `OfflineVersions`, which makes the same commit as a node would, under `offline/` |
@@ -25,6 +25,8 @@ Three of these were not in the design, and came from reading who else had relied
 - **Retention** looks only at the base table. Expired rows would have stayed for up to 16 merge ages.
 - **`Rests`** took a table whose version had not changed for 20 minutes to be at rest. Every table that a burst had left with raw pages would have had a round of its own, while its merges went on.
 - **A new owner** published all that waited, since a period may end while a shard has no owner. That would be 30,000 PUTs for each node that dies. A table's last write is in the state, so a table at rest is now due if a period has ended since then, and any other reaches its count soon.
+
+At first it was the plain `describe_table` that made no version, so that writers of 0.4 would save too. But the history check polls that call's receipt for a ticket, and so may a user's program.
 
 ## How many merges
 

@@ -177,7 +177,9 @@ class Tables:
         return Table.from_definition(await self.definition(table))
 
     async def definition(self, table: str) -> Message:
-        definition: Message = (await self.router.call({"op": "describe_table", "table": table}))["definition"]
+        definition: Message = (await self.router.call({"op": "describe_table", "table": table, "with_merges": False}))[
+            "definition"
+        ]
         return definition
 
     async def alter(self, table: str, change: Callable[[Message], Message]) -> Table:

@@ -54,7 +54,9 @@ class WriterColumns:
         return next((field["name"] for field in schemas[-1]["fields"] if field["id"] == ids[-1]), None)
 
     def _describe(self) -> Message:
-        definition: Message = self._start({"op": "describe_table", "table": self._table.name})()["definition"]
+        definition: Message = self._start({"op": "describe_table", "table": self._table.name, "with_merges": False})()[
+            "definition"
+        ]
         self.gains = Table.from_definition(definition).gains_columns
         return definition
 

@@ -757,7 +757,7 @@ components:
       properties:
         op: {const: describe_table}
         table: {$ref: '#/components/schemas/TableName'}
-        with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal. If false it gives the last version in place of that signal. If absent no version is made.}
+        with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal. If absent it gives the last version in place of that signal. If false no version is made. That suits a writer.}
         any_files: {type: boolean, description: Keeps with_merges from waiting for files to be written again for stock readers.}
     AlterTableCall:
       type: object

@@ -107,8 +107,8 @@ public sealed interface Call<R extends Reply> {
     }
 
     /**
-     * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal. If that is false, it gives the
-     * last version in place of that signal. If it is absent, as for a writer, no version is made.
+     * With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal. If that is absent, it gives the
+     * last version in place of that signal. If it is false, as for a writer, no version is made.
      *
      * @param anyFiles whether that reader need not wait for files to be written again for stock readers
      */
@@ -121,8 +121,9 @@ public sealed interface Call<R extends Reply> {
             this(table, withMerges, null);
         }
 
+        /** For the table's definition. */
         public DescribeTable(TableName table) {
-            this(table, null);
+            this(table, false);
         }
     }
 

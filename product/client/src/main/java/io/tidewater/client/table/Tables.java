@@ -192,7 +192,7 @@ public final class Tables {
 
     /** The same for a person. Those merges are published first, unless that fails or takes long. */
     public CompletableFuture<Reply.Table> show(TableName table) {
-        return caller.call(new Call.DescribeTable(table, false));
+        return caller.call(new Call.DescribeTable(table, null));
     }
 
     /** The same for a reader of the base table. It waits for a version that holds every row that has been merged. */

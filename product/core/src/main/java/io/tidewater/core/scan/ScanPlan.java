@@ -69,7 +69,7 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
 
     /** A watch also waits while files are rewritten for stock readers, which a scan need not. So the base table is looked at between watches. */
     private static CompletableFuture<ScanPlan> oncePublished(Caller caller, Reply.TabletView home, Call.Watch watch) {
-        return caller.call(new Call.DescribeTable(watch.table(), false, true)).thenCompose(table -> {
+        return caller.call(new Call.DescribeTable(watch.table(), null, true)).thenCompose(table -> {
             ScanPlan plan = of(table, List.of(home));
             return plan.isAllInBase()
                     ? Futures.completed(plan)

@@ -61,7 +61,7 @@ class LazyPublishingTest {
     void aLookUpThatMeetsTheEndOfALogIsAnsweredByTheNextOwner() {
         merge(1);
         var version = story.hold(uploading(ToyLake.METADATA_SUFFIX));
-        var described = story.client.router().call(new Call.DescribeTable(ORDERS, false));
+        var described = story.client.router().call(new Call.DescribeTable(ORDERS, null));
         story.untilHit(version);
         var fence = story.hold(story.logging(LogRecord.Split.class));
         story.newClient().router().call(new Call.SplitShard(0, "000"));
@@ -174,11 +174,11 @@ class LazyPublishingTest {
     }
 
     @Test
-    void aPersonsDescribeGetsTheLastVersionIfTheNextCannotBeStored() {
+    void aPlainDescribeGetsTheLastVersionIfTheNextCannotBeStored() {
         merge(1);
         story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.VANISHES);
 
-        assertThat(story.await(story.client.router().call(new Call.DescribeTable(ORDERS, false)))
+        assertThat(story.await(story.client.router().call(new Call.DescribeTable(ORDERS, null)))
                         .receipt()
                         .published())
                 .containsExactly(0L);
@@ -211,7 +211,7 @@ class LazyPublishingTest {
             wide.untilHit(versions);
             wide.newClient().checkpoint(ORDERS);
             wide.until(() -> !wide.tablet(0).generations().merges().isEmpty());
-            var described = wide.owner().forwarder().call(new Call.DescribeTable(ORDERS, false));
+            var described = wide.owner().forwarder().call(new Call.DescribeTable(ORDERS, null));
             wide.pass(1);
 
             // The schema is logged while the look-up waits, and takes a while to reach the other tablet.

@@ -191,11 +191,11 @@ public final class TableCalls {
     public CompletableFuture<Reply> describe(Call.DescribeTable call) {
         Boolean withMerges = call.withMerges();
         CompletableFuture<Tablet> found = lookup.lookedUp(new TabletRef(call.table(), null, 0));
-        return withMerges == null
+        return Boolean.FALSE.equals(withMerges)
                 ? found.thenApply(views::table)
                 : found.thenCompose(home -> publisher
                                 .readers()
-                                .catchUp(home, withMerges, Boolean.TRUE.equals(call.anyFiles()))
+                                .catchUp(home, withMerges != null, Boolean.TRUE.equals(call.anyFiles()))
                                 .thenCompose(_ -> lookup.expected(home.ref(), waited -> !waited.hasIntent())))
                         .thenApply(views::table);
     }
