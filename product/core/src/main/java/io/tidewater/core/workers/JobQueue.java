@@ -51,6 +51,11 @@ final class JobQueue {
         asides.values().forEach(aside -> aside.remove(job));
     }
 
+    boolean isEmpty() {
+        asides.values().removeIf(DueQueue::isEmpty);
+        return queue.isEmpty() && asides.isEmpty();
+    }
+
     int queued() {
         return queue.size() + asides.values().stream().mapToInt(DueQueue::size).sum();
     }

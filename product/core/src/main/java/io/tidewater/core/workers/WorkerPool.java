@@ -381,15 +381,11 @@ public final class WorkerPool implements Workers {
      */
     private void dispatch() {
         for (int started = 0; started < STARTS_A_TURN; started++) {
-            boolean hasPlace = placed.size() < workers;
-            List<Route> waiting = hasPlace ? List.of() : routesOfWaitingWorkers();
-            long idle = hasPlace
-                    ? 0
-                    : placed.stream().filter(Running::waitsForOthers).count();
-            long free = workers - placed.size() + waiting.size() + idle;
-            if (!hasPlace) {
-                lookAgainLater();
+            if (nothingIsQueued()) {
+                return;
             }
+            var waiting = new ArrayList<Route>();
+            long free = freePlaces(waiting);
             if (free <= 0 && (workers <= cores || triggered.isEmpty())) {
                 return;
             }
@@ -426,11 +422,33 @@ public final class WorkerPool implements Workers {
         }
     }
 
-    private List<Route> routesOfWaitingWorkers() {
-        return placed.stream()
-                .filter(Running::waitsForItsBucket)
-                .map(worker -> worker.route)
-                .toList();
+    private boolean nothingIsQueued() {
+        boolean nothing = true;
+        for (JobQueue room : rooms) {
+            nothing &= room.isEmpty();
+        }
+        return nothing;
+    }
+
+    /** If all are taken, it counts those whose workers only wait, and adds the routes of those that wait for their buckets. */
+    private long freePlaces(List<Route> waiting) {
+        long free = workers - placed.size();
+        if (free > 0) {
+            return free;
+        }
+        lookAgainLater();
+        for (Running worker : placed) {
+            if (worker.lent.isDone() && worker.computing.idleNanos() < PATIENCE.toNanos()) {
+                continue;
+            }
+            if (worker.waitsForOthers()) {
+                free++;
+            } else if (worker.waitsForItsBucket()) {
+                free++;
+                waiting.add(worker.route);
+            }
+        }
+        return free;
     }
 
     private void lookAgainLater() {
