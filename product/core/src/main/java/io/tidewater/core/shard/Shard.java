@@ -145,7 +145,7 @@ public final class Shard {
         var maintainer = new Maintainer(context, leases.workers(), publisher);
         var ownCheckpoints = new OwnCheckpoints(context, demands);
         new Expirer(context, maintainer, ownCheckpoints, publisher.merges()).start();
-        mergeTrigger = new MergeTrigger(context, maintainer, merger, publisher, leases.catchingUp());
+        mergeTrigger = new MergeTrigger(context, maintainer, merger, demands, publisher, leases.catchingUp());
         packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows());
         packer.start();
         new LogMover(context).start();

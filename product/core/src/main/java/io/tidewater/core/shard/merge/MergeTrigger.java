@@ -5,6 +5,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.maintenance.Maintainer;
+import io.tidewater.core.shard.publish.Demands;
 import io.tidewater.core.shard.publish.Periods;
 import io.tidewater.core.shard.publish.Publisher;
 import io.tidewater.core.shard.state.Agenda;
@@ -26,6 +27,7 @@ public final class MergeTrigger {
     private final ShardContext context;
     private final BooleanSupplier catchingUp;
     private final Merger merger;
+    private final Demands demands;
     private final Maintainer maintainer;
     private final Set<Tablet> sealing = new HashSet<>();
     private final Periods periods;
@@ -37,11 +39,13 @@ public final class MergeTrigger {
             ShardContext context,
             Maintainer maintainer,
             Merger merger,
+            Demands demands,
             Publisher publisher,
             BooleanSupplier catchingUp) {
         this.context = context;
         this.catchingUp = catchingUp;
         this.merger = merger;
+        this.demands = demands;
         this.periods = Periods.ofMerges(context.settings());
         this.takenAtMillis = context.env().loop().wallMillis();
         this.agenda = context.newAgenda();
@@ -90,7 +94,7 @@ public final class MergeTrigger {
         byOldestRow.put(tablet, rows.oldestMillis());
         if (rows.hasSealed()) {
             merger.queue(tablet);
-        } else if (rows.openBytes() > 0 && periods.differ(tablet, rows.oldestMillis(), now)) {
+        } else if (rows.openBytes() > 0 && endOfPeriod(tablet, rows.oldestMillis()) != endOfPeriod(tablet, now)) {
             if (catchingUp.getAsBoolean() && mayWait(rows.oldestMillis(), now)) {
                 return Agenda.NEXT_ROUND;
             }
@@ -105,7 +109,11 @@ public final class MergeTrigger {
         }
         return Math.min(
                 maintainer.nextLookAt(tablet, now),
-                rows.openBytes() > 0 ? periods.endOf(tablet, now) : Agenda.WHEN_CHANGED);
+                rows.openBytes() > 0 ? endOfPeriod(tablet, now) : Agenda.WHEN_CHANGED);
+    }
+
+    private long endOfPeriod(Tablet tablet, long millis) {
+        return periods.endOf(tablet, demands.rhythmOf(tablet), millis);
     }
 
     /**

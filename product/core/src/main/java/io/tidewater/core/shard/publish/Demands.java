@@ -45,6 +45,9 @@ public final class Demands {
         /** When a checkpoint last sealed the tablet here. */
         long sealedNanos = Long.MAX_VALUE;
 
+        @Nullable
+        Rhythm rhythm;
+
         /** What the latest passes took, for receipts to tell. A home has those of the table's other tablets too. */
         final Deque<Done> passes = new ArrayDeque<>(1);
     }
@@ -85,6 +88,17 @@ public final class Demands {
         if (demand.waiters.isEmpty()) {
             demand.passes.clear();
         }
+        long now = context.env().loop().wallMillis();
+        long age = context.settings().mergeAge().toMillis();
+        demand.rhythm = demand.rhythm == null ? Rhythm.first(now, age) : demand.rhythm.after(now, age);
+    }
+
+    /** Null if no checkpoint has sealed the tablet here, or if the next is overdue. */
+    public @Nullable Rhythm rhythmOf(Tablet tablet) {
+        Demand demand = byTablet.get(tablet);
+        Rhythm rhythm = demand == null ? null : demand.rhythm;
+        long age = context.settings().mergeAge().toMillis();
+        return rhythm == null || rhythm.isOverdue(context.env().loop().wallMillis(), age) ? null : rhythm;
     }
 
     /** Notes what a pass of the tablet took, or at a home what a pass of any of its table's tablets took. */
