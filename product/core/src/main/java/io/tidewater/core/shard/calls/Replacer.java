@@ -11,13 +11,11 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.TableFolders;
-import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.port.Removal;
 import io.tidewater.core.port.RowsRead;
 import io.tidewater.core.port.TableChange;
-import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.maintenance.Maintainer;
 import io.tidewater.core.shard.maintenance.RemovalJob;
@@ -153,15 +151,15 @@ public final class Replacer {
 
     /** Such rows would stay when the same replacement is made again, and so be doubled. */
     private CompletableFuture<Void> requireInside(TableDefinition table, StagedCommit commit, Filter filter) {
-        Environment env = context.env();
         CompletableFuture<Long> outside = Futures.completed(0L);
         for (List<StagedBatch> some : commit.batches().stream()
                 .gather(Gatherers.windowFixed(BATCHES_AT_ONCE))
                 .toList()) {
             outside = outside.thenCompose(before -> context.resume(Futures.all(some.stream()
-                                    .map(batch -> FileList.fetch(env.store(), batch.listKey(), env.background()))
+                                    .map(batch -> context.stagedLists().fetch(batch.listKey()))
                                     .toList())
-                            .thenCompose(lists -> env.lake()
+                            .thenCompose(lists -> context.env()
+                                    .lake()
                                     .countOutside(
                                             table,
                                             lists.stream().flatMap(List::stream).toList(),

@@ -36,6 +36,7 @@ public final class ShardContext {
     private final ShardState state;
     private final ShardLog log;
     private final Uploads uploads;
+    private final StagedLists stagedLists;
     private final Environment env;
     private final LossGuard lossGuard;
     private final Settings settings;
@@ -60,6 +61,7 @@ public final class ShardContext {
         this.state = state;
         this.log = new ShardLog(state, env, lossGuard, counters, settings.retention(), gather, settings.quietGather());
         this.uploads = new Uploads(state, env.store());
+        this.stagedLists = new StagedLists(env);
         this.env = env;
         this.lossGuard = lossGuard;
         this.settings = settings;
@@ -102,6 +104,10 @@ public final class ShardContext {
 
     public ShardState state() {
         return state;
+    }
+
+    public StagedLists stagedLists() {
+        return stagedLists;
     }
 
     public ShardLog log() {

@@ -196,7 +196,9 @@ public final class Stager {
                     .thenCompose(list -> {
                         worker.encoded();
                         return Futures.allOf(
-                                output.stored(), context.upload(List.of(new Lake.Upload(listKey, list)), worker.due()));
+                                        output.stored(),
+                                        context.upload(List.of(new Lake.Upload(listKey, list)), worker.due()))
+                                .thenRun(() -> context.stagedLists().stored(listKey, list));
                     })
                     .thenApply(_ -> listKey);
         }

@@ -2,10 +2,8 @@ package io.tidewater.core.shard.publish;
 
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.port.TableChange;
-import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import java.util.List;
@@ -101,11 +99,10 @@ public final class Publisher {
      */
     public CompletableFuture<Void> publish(
             Tablet home, StagedCommit staged, TableChange.@Nullable Replacement replaces, Runnable check) {
-        Environment env = context.env();
         var change = new TableChange.Commit(
                 staged.batches().stream()
                         .<Supplier<CompletableFuture<List<DataFile>>>>map(
-                                batch -> () -> FileList.fetch(env.store(), batch.listKey(), env.background()))
+                                batch -> () -> context.stagedLists().fetch(batch.listKey()))
                         .toList(),
                 replaces);
         return turns.inTurn(home, () -> {
