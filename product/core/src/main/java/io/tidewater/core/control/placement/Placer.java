@@ -33,6 +33,8 @@ public final class Placer {
     private final Stalls stalls;
     private final Runnable onNewMap;
     private Optional<String> onlyLateNode = Optional.empty();
+    private String lastLateNode = "";
+    private long lastLateNanos;
     private long lateSinceNanos;
     private long unstarvedNanos;
     private long attendedNanos;
@@ -64,10 +66,17 @@ public final class Placer {
         Optional<String> late = judgesIn(view).anyMatch(self.address()::equals)
                 ? new Outliers(view, timing).onlyLateNode()
                 : Optional.empty();
-        if (!late.equals(onlyLateNode)) {
-            onlyLateNode = late;
-            lateSinceNanos = loop.nanoTime();
-        }
+        onlyLateNode = late;
+        long now = loop.nanoTime();
+        late.ifPresent(node -> {
+            // A log that has just moved to another bucket has no figures there, so its node seems prompt for a moment.
+            if (!node.equals(lastLateNode)
+                    || now - lastLateNanos > timing.storeTimeout().toNanos()) {
+                lateSinceNanos = now;
+            }
+            lastLateNode = node;
+            lastLateNanos = now;
+        });
     }
 
     /** Takes one look. The placement is worked out only if this node is to write it. */
