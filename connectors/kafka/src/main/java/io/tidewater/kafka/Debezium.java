@@ -81,8 +81,7 @@ final class Debezium {
         if ("d".equals(op)) {
             return null;
         }
-        if (!List.of("c", "r", "u").contains(String.valueOf(op))
-                || !(event.get("after") instanceof Struct after)) {
+        if (!List.of("c", "r", "u").contains(String.valueOf(op)) || !(event.get("after") instanceof Struct after)) {
             throw new BadRowException("an event with the op " + op + " and this \"after\" changes no row");
         }
         var row = (Map<String, ?>) Objects.requireNonNull(ConnectTypes.valueOf(after.schema(), after));

@@ -100,15 +100,18 @@ final class Opens {
         }
         CompletableFuture<Outcome> outcome = holder.isPresent() && replaces == null
                 ? context.log()
-                        .confirmAtLeisure()
+                        .barrier(pace())
                         .thenCompose(_ -> allGone.getAsBoolean() ? Futures.completed(TOO_LATE) : log(ref, call))
                 : log(ref, call);
         return outcome.whenComplete((_, _) -> settled.complete(null)).thenApply(Replies::of);
     }
 
-    /** On a busy log it shares the next write, or each restart of a job would add one for each of its streams. */
     private CompletableFuture<Outcome> log(TabletRef ref, Call.OpenStream call) {
-        ShardLog.Pace pace = context.log().isIdle() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
-        return context.log().submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), pace);
+        return context.log().submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), pace());
+    }
+
+    /** On a busy log an open shares the next write, or each restart of a job would add one for each of its streams. */
+    private ShardLog.Pace pace() {
+        return context.log().isIdle() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
     }
 }
