@@ -3,6 +3,7 @@ package io.tidewater.core.connection;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,7 +17,7 @@ public final class RouteFeed {
 
     private final List<Runnable> subscribers = new CopyOnWriteArrayList<>();
     private volatile Reply.Routes current = Reply.Routes.NONE;
-    private volatile boolean crowded;
+    private volatile Duration patience = Duration.ZERO;
 
     /** Starts from a node's first routes, and asks it again after each answer for as long as it lives. */
     public void follow(Function<Call.GetRoutes, CompletableFuture<Reply>> node, Reply.Routes routes) {
@@ -32,13 +33,13 @@ public final class RouteFeed {
         return current;
     }
 
-    /** Whether this node and most others have for some time been behind, so that a client gains nothing by another route. */
-    public boolean isCrowded() {
-        return crowded;
+    /** How long clients should bear with this node, because no other would serve them sooner. Usually zero. */
+    public Duration patience() {
+        return patience;
     }
 
-    public void setCrowded(boolean now) {
-        crowded = now;
+    public void setPatience(Duration asked) {
+        patience = asked;
     }
 
     /** {@code onChange} runs on the node's loop. */

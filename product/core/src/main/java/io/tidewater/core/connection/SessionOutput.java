@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class SessionOutput {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** How long a client is asked to wait in a crowded cluster. A write asks again after a quarter of that, and is made after half. */
-    private static final Frame.Patience PATIENCE = new Frame.Patience(3000);
-
-    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(PATIENCE.millis());
-
     /**
      * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their acknowledgements wait for the
      * last of them. They do not wait long, or one slow log would delay the others (journal/decisions/speed/fewer-socket-writes.md).
@@ -57,14 +52,17 @@ final class SessionOutput {
     boolean mayAskForPatience = true;
 
     private long sentNanos;
-    private long askedNanos;
+
+    /** When the patience that was last asked for ends. A write renews it after a quarter of its time, and one is made after half. */
+    private long patientUntilNanos;
+
     private boolean flushDue;
     private boolean closed;
 
     SessionOutput(Sessions sessions, Pipe pipe) {
         this.sessions = sessions;
         this.pipe = pipe;
-        this.askedNanos = sessions.loop.nanoTime() - PATIENCE_NANOS;
+        this.patientUntilNanos = sessions.loop.nanoTime();
     }
 
     /** Nothing more is written. */
@@ -159,9 +157,10 @@ final class SessionOutput {
         if (!closed) {
             writeHeld();
             sessions.addNews(this, pipe);
-            if (needsPatience() && sentNanos - askedNanos >= PATIENCE_NANOS / 4) {
-                askedNanos = sentNanos;
-                pipe.write(PATIENCE);
+            long patience = patienceNanos();
+            if (patience > 0 && patientUntilNanos - sentNanos <= patience / 4 * 3) {
+                patientUntilNanos = sentNanos + patience;
+                pipe.write(new Frame.Patience((int) TimeUnit.NANOSECONDS.toMillis(patience)));
             }
             pipe.flush();
         }
@@ -179,14 +178,15 @@ final class SessionOutput {
         if (idle || now - sentNanos < KEEP_ALIVE_NANOS) {
             return;
         }
-        if (!needsPatience()) {
+        long patience = patienceNanos();
+        if (patience == 0) {
             send(new Frame.Alive(0));
-        } else if (now - askedNanos >= PATIENCE_NANOS / 2) {
+        } else if (patientUntilNanos - now <= patience / 2) {
             flushSoon();
         }
     }
 
-    private boolean needsPatience() {
-        return mayAskForPatience && sessions.port.routes().isCrowded();
+    private long patienceNanos() {
+        return mayAskForPatience ? sessions.port.routes().patience().toNanos() : 0;
     }
 }

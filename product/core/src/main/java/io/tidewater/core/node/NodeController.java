@@ -31,6 +31,7 @@ import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
 import io.tidewater.protocol.routing.Transport;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,9 @@ final class NodeController implements Claims.Listener {
 
     /** Fewer may all be one table's, or of a kind that takes long. */
     private static final int CALLS_TO_JUDGE_BY = 10;
+
+    private static final long LEAST_PATIENCE_MILLIS = 3_000;
+    private static final long MOST_PATIENCE_MILLIS = 8_000;
 
     private final LogRecord.Claim mine;
     private final NodeServices node;
@@ -332,8 +336,11 @@ final class NodeController implements Claims.Listener {
                 || 2 * behind <= view.live().size()) {
             uncrowdedNanos = now;
         }
-        feed.setCrowded(now - uncrowdedNanos
-                > timing.failureTimeout().plus(timing.suspicion()).toNanos());
+        boolean lasts = now - uncrowdedNanos
+                > timing.failureTimeout().plus(timing.suspicion()).toNanos();
+        // Slow nodes take that much longer to replace one that has frozen, so its clients lose little by waiting as long.
+        long millis = Math.clamp(membership.delay().allowance().toMillis(), LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
+        feed.setPatience(lasts ? Duration.ofMillis(millis) : Duration.ZERO);
     }
 
     private void measure() {

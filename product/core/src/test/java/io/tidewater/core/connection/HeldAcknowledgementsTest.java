@@ -11,6 +11,7 @@ import io.tidewater.core.runtime.ManualLoop;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.protocol.frame.ProtocolVersion;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,19 +111,19 @@ class HeldAcknowledgementsTest {
 
     @Test
     void aCrowdedClusterAsksForPatienceAndWritesFewerKeepAlives() {
-        feed.setCrowded(true);
+        feed.setPatience(Duration.ofSeconds(3));
         arrive(1, true);
         passUntil(3100);
         assertThat(writtenAtMillis).containsExactly(1500L, 3000L);
 
-        feed.setCrowded(false);
+        feed.setPatience(Duration.ZERO);
         passUntil(3700);
         assertThat(writtenAtMillis).endsWith(3300L, 3600L);
     }
 
     @Test
     void aClientOfTheFirstVersionGetsItsKeepAlivesInACrowdedClusterToo() {
-        feed.setCrowded(true);
+        feed.setPatience(Duration.ofSeconds(3));
         arrive(1, true).speaks(ProtocolVersion.V1);
         passUntil(700);
         assertThat(writtenAtMillis).containsExactly(300L, 600L);

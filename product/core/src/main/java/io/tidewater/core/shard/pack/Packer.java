@@ -155,7 +155,8 @@ public final class Packer {
         if (!saving && takeoverNeedsAnotherBucket()) {
             return pack();
         }
-        if (hasRows && memory.shouldPutOffPacking() && env.loop().nanoTime() - dueNanos < interval) {
+        // Removed rows must still leave the log within two intervals.
+        if (hasRows && memory.shouldPutOffPacking() && env.loop().nanoTime() - dueNanos < interval / 4 * 3) {
             return Futures.done();
         }
         if (hasRows
