@@ -7,6 +7,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,8 @@ public final class HeapPages {
     /** Of a JVM's writable mappings, only the heap is so large. */
     private static final long LEAST_BYTES = 512 << 20;
 
-    /** Other threads cannot map memory during a call. */
-    private static final long STEP_BYTES = 4 << 20;
+    /** One huge page. No other thread can map memory during a call, which takes milliseconds on a virtual machine. */
+    private static final long STEP_BYTES = 2 << 20;
 
     private HeapPages() {}
 
@@ -44,7 +45,10 @@ public final class HeapPages {
                     long from = Long.parseUnsignedLong(mapping.group(1), 16);
                     long to = Long.parseUnsignedLong(mapping.group(2), 16);
                     for (long at = from; to - from >= LEAST_BYTES && at < to; at += STEP_BYTES) {
+                        long began = System.nanoTime();
                         var _ = (int) advise.invokeExact(at, Math.min(STEP_BYTES, to - at), MADV_POPULATE_WRITE);
+                        // Without a pause, a thread whose malloc is growing would get through one call for each step.
+                        LockSupport.parkNanos(System.nanoTime() - began);
                     }
                 }
             }
