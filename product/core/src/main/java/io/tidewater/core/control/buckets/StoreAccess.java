@@ -183,7 +183,7 @@ public final class StoreAccess {
         doubt.trying = false;
         doubt.turn += onlyHere == null ? 1 : 0;
         doubt.evidence = Math.clamp(doubt.evidence + (onlyHere == null ? -1L : wholeBucket ? ROUNDS : 1), 0, ROUNDS);
-        if (doubt.evidence == ROUNDS && !doubt.proven) {
+        if (doubt.evidence == ROUNDS && doubts().noneMatch(any -> any.proven)) {
             LOG.warn("the store serves other nodes but not this one, which gives way: {}", onlyHere);
         }
         doubt.proven = doubt.evidence == ROUNDS || (doubt.proven && doubt.evidence > 0);

@@ -35,14 +35,17 @@ public final class StoreWaits {
 
     private static final int MOST_ROUND_BYTES = 4 << 20;
 
+    /** On average. With more buckets in doubt, each is probed less often. */
+    private static final int MOST_PROBES_A_ROUND = 25;
+
     /** A request that is repeated, one at a time, while its wait is wanted. */
     private final class Probe {
         private long sentNanos;
         private long tookNanos = -1;
         private boolean underWay;
 
-        void repeat(Duration interval, Supplier<CompletableFuture<?>> request) {
-            if (!underWay && (tookNanos < 0 || loop.nanoTime() - sentNanos >= interval.toNanos())) {
+        void repeat(Duration interval, int rests, Supplier<CompletableFuture<?>> request) {
+            if (!underWay && (tookNanos < 0 || loop.nanoTime() - sentNanos >= (1 + rests) * interval.toNanos())) {
                 underWay = true;
                 sentNanos = loop.nanoTime();
                 loop.resume(loop.cancelAfter(interval.multipliedBy(2), request.get()))
@@ -116,7 +119,10 @@ public final class StoreWaits {
                 Math.clamp(writeBytes, 0, MOST_PROBE_BYTES), MOST_ROUND_BYTES / Math.max(1, lateForOthers.size()));
         probes.keySet().retainAll(doubted);
         doubted.forEach(bucket -> probes.computeIfAbsent(bucket, _ -> new Probe())
-                .repeat(timing.failureTimeout(), () -> probe(bucket, lateForOthers.contains(bucket) ? probeBytes : 0)));
+                .repeat(
+                        timing.failureTimeout(),
+                        doubted.size() / MOST_PROBES_A_ROUND,
+                        () -> probe(bucket, lateForOthers.contains(bucket) ? probeBytes : 0)));
 
         var measured = new TreeSet<>(doubted);
         measured.addAll(logs.keySet());
@@ -161,7 +167,7 @@ public final class StoreWaits {
         }
         upload = upload == null ? new Probe() : upload;
         upload.repeat(
-                timing.discovery(), () -> trials.run(new Call.TryRequest(Striping.PROBES + 0, UPLOAD_BYTES, true)));
+                timing.discovery(), 0, () -> trials.run(new Call.TryRequest(Striping.PROBES + 0, UPLOAD_BYTES, true)));
     }
 
     public @Nullable Long uploadMillis() {
