@@ -64,6 +64,7 @@ final class Claims {
     private static final int SHARDS_AT_FULL_PACE = 6;
 
     private static final long TIMEOUTS_TO_PREPARE = 3;
+    private static final int MOST_ROUNDS_TO_PREPARE = 4;
 
     private static final Duration SLOW_WRITE = Duration.ofMillis(400);
 
@@ -233,7 +234,7 @@ final class Claims {
             return Futures.done();
         }
         replayMemory.begin(id);
-        CompletableFuture<Replay.Result<ShardState>> read = readLog(id);
+        CompletableFuture<Replay.Result<ShardState>> read = untilCaughtUp(id, readLog(id), MOST_ROUNDS_TO_PREPARE);
         prepared.put(id, read);
         loop.resume(read).whenComplete((_, failure) -> {
             Duration kept = failure == null ? timeout.multipliedBy(2 * TIMEOUTS_TO_PREPARE) : Duration.ZERO;
@@ -244,6 +245,18 @@ final class Claims {
             });
         });
         return read;
+    }
+
+    /** The log grows while it is read, and writers will wait for whatever is left. So a long reading is followed by another. */
+    private CompletableFuture<Replay.Result<ShardState>> untilCaughtUp(
+            ShardId id, CompletableFuture<Replay.Result<ShardState>> reading, int roundsLeft) {
+        long began = loop.nanoTime();
+        return loop.resume(reading).thenCompose(_ -> {
+            boolean wasShort = loop.nanoTime() - began < timeout.toNanos() / 2;
+            return wasShort || roundsLeft == 1 || states.containsKey(id)
+                    ? reading
+                    : untilCaughtUp(id, replay.resume(id, reading), roundsLeft - 1);
+        });
     }
 
     private CompletableFuture<Replay.Result<ShardState>> readLog(ShardId id) {
