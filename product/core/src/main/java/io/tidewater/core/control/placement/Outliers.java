@@ -39,6 +39,9 @@ final class Outliers {
     /** Less than this share of its capacity explains no wait. */
     private static final double SLIGHT_USE = 0.01;
 
+    /** Less than this share of its capacity fills no sound link. */
+    private static final double LIGHT_USE = 0.1;
+
     /** Equal loads measure up to this far apart. */
     private static final double NOISE = 1.1;
 
@@ -53,6 +56,7 @@ final class Outliers {
     private final Wait usualAnswer;
     private final double usualUse;
     private final double usualLastingUse;
+    private final double workingShare;
     private final int usualWithheld;
 
     Outliers(ClusterView view, Timing timing) {
@@ -80,6 +84,7 @@ final class Outliers {
         usualAnswer = new Wait(
                 Waits.middle(working.stream().map(node -> answersOf(node).low()), 0L),
                 Waits.middle(working.stream().map(node -> answersOf(node).high()), 0L));
+        workingShare = (double) working.size() / Math.max(1, able.size());
         usualUse = Waits.middle(working.stream().map(Outliers::useOf), 0.0);
         usualLastingUse = Waits.middle(working.stream().map(Outliers::lastingUseOf), 0.0);
         // A node that is known only by its heartbeat may be too starved to report.
@@ -113,11 +118,15 @@ final class Outliers {
         boolean mostAreSlow = areMost(node -> isBehind(node) || node.lagging());
         // A burst passes sooner than a node could be brought back for it.
         boolean needed = areMost(node -> isBehind(node) && node.pool().triggered() == 0);
+        // A node that seems sound while it is empty does not sit out its cool-down while its heirs fall behind.
+        boolean missed = able.stream()
+                .filter(node -> !map.drains(node) && node.pool().triggered() == 0)
+                .anyMatch(node -> isLate(node) && hasMoreThanItsShare(node));
         Stream<NodeStatus> found = able.stream()
                 .filter(node -> !mostAreSlow && !map.drains(node))
                 .filter(node -> isStarved(node) || hasFaultyLink(node) || overdue.contains(node.address()));
         Stream<ClusterMap.Member> judged = Stream.concat(
-                        able.stream().filter(node -> map.drains(node) && !hasRecovered(node, needed)), found)
+                        able.stream().filter(node -> map.drains(node) && !hasRecovered(node, needed, missed)), found)
                 .limit(mostToSpare())
                 .map(ClusterMap.Member::of);
         // A slow node that falls silent or loses the store for a moment has not recovered.
@@ -137,14 +146,18 @@ final class Outliers {
         return withheldFrom(node).lowPercent() > Math.max(Starvation.STARVED_PERCENT, 2 * usualWithheld);
     }
 
-    /** Too much load can fill a link too, so a node that has much of it, and more than the others, is left to the levelling. */
     private boolean hasFaultyLink(NodeStatus node) {
         NodeReport report = node.report();
-        return report != null
-                && report.spareTime()
-                && isLate(node)
-                && useOf(node) <= Math.max(Placement.FREE_LOAD, NOISE * usualUse)
-                && lastingUseOf(node) <= Math.max(Placement.FREE_LOAD, NOISE * usualLastingUse);
+        return report != null && report.spareTime() && isLate(node) && !hasMoreThanItsShare(node);
+    }
+
+    /**
+     * Load can fill a link long before it fills the cores. A node's share is what it would carry if none were drained, so the heirs
+     * of one drained node are never drained for what they have inherited.
+     */
+    private boolean hasMoreThanItsShare(NodeStatus node) {
+        return useOf(node) > Math.max(LIGHT_USE, NOISE * usualUse * workingShare)
+                || lastingUseOf(node) > Math.max(LIGHT_USE, NOISE * usualLastingUse * workingShare);
     }
 
     /** A node that is late while no other is late or drained, and that has no load to explain it. */
@@ -202,7 +215,7 @@ final class Outliers {
     }
 
     /** A node with no shards shows its trouble only faintly, so it must do better than it had to while it had some. */
-    private boolean hasRecovered(NodeStatus node, boolean needed) {
+    private boolean hasRecovered(NodeStatus node, boolean needed, boolean missed) {
         long usualUpload =
                 Waits.middle(able.stream().filter(other -> !map.drains(other)).flatMap(Outliers::uploadOf), 0L);
         NodeReport report = node.report();
@@ -210,7 +223,7 @@ final class Outliers {
                 && report.map() >= map.number()
                 && !isLate(node)
                 && !mayBeNext(node)
-                && (needed || !node.failedLately())
+                && (needed || missed || !node.failedLately())
                 && !standsOut(answersOf(node).high(), timing.prompt(), needed ? 0 : usualAnswer.low())
                 && uploadOf(node).anyMatch(millis -> !standsOut(millis, timing.suspicion(), usualUpload));
     }

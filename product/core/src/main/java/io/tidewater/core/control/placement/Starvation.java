@@ -25,9 +25,16 @@ public final class Starvation {
     /** The kernel counts in hundredths of a second, so a machine that wants less than this share of its time shows only noise. */
     private static final double LEAST_WANTED = 0.02;
 
-    private record Sample(double nanos, double shareLost) {
+    /** A host counts the time that it takes to wake a sleeping core as stolen, so a machine that wants less than this loses little. */
+    private static final double LEAST_BUSY = 0.25;
+
+    /**
+     * @param shareLost of the time that was wanted, however little that was
+     * @param shareMissed the same, but as if the machine had wanted at least {@link #LEAST_BUSY}
+     */
+    private record Sample(double nanos, double shareLost, double shareMissed) {
         double lostNanos() {
-            return nanos * shareLost;
+            return nanos * shareMissed;
         }
     }
 
@@ -43,7 +50,7 @@ public final class Starvation {
         this.sampleNanos = timing.tick().toNanos() * 3 / 2;
         this.sampledNanos = now;
         samples.addAll(
-                Collections.nCopies(SAMPLES, new Sample(2.0 * timing.tick().toNanos(), 0)));
+                Collections.nCopies(SAMPLES, new Sample(2.0 * timing.tick().toNanos(), 0, 0)));
     }
 
     /** May be called from any thread, unlike the rest. */
@@ -62,18 +69,20 @@ public final class Starvation {
         long stolen = last.withheld().minus(before.withheld()).toNanos();
         double wanted = (double) stolen + last.worked().minus(before.worked()).toNanos();
         double byHost = wanted < LEAST_WANTED * elapsed ? 0 : stolen / wanted;
+        double missed = stolen / Math.max(wanted, LEAST_BUSY * elapsed);
         double byStops = last.stopped().minus(before.stopped()).toNanos() / elapsed;
         samples.removeFirst();
         // A host that withholds every core at once also stops the process, so the two are not added.
-        samples.addLast(new Sample(elapsed, Math.clamp(Math.max(byHost, byStops), 0, 1)));
+        samples.addLast(new Sample(
+                elapsed, Math.clamp(Math.max(byHost, byStops), 0, 1), Math.clamp(Math.max(missed, byStops), 0, 1)));
 
         // A pause falls into one sample, however long it lasts. Without the worst sample, a single pause counts for
         // nothing.
         Sample worst = Collections.max(samples, Comparator.comparingDouble(Sample::lostNanos));
         double lost = samples.stream().mapToDouble(Sample::lostNanos).sum() - worst.lostNanos();
         double all = samples.stream().mapToDouble(Sample::nanos).sum() - worst.nanos();
-        withheld =
-                new NodeReport.Withheld((int) Math.round(100 * lost / all), (int) Math.round(100 * worst.shareLost()));
+        double high = samples.stream().mapToDouble(Sample::shareLost).max().orElseThrow();
+        withheld = new NodeReport.Withheld((int) Math.round(100 * lost / all), (int) Math.round(100 * high));
     }
 
     public NodeReport.Withheld withheld() {

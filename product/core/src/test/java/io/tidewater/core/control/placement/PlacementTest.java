@@ -435,6 +435,24 @@ class PlacementTest {
     }
 
     @Test
+    void anHeirWhoseLinkIsFullIsNotDrainedAndTheDrainedNodeComesBack() {
+        growTo(12);
+        known.shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 12));
+        answerIn(300, "n1");
+        String heir = destinations().getFirst();
+        settle(false);
+        answers.clear();
+        failedLately.add("n1");
+        write();
+        assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n1");
+
+        answerIn(300, heir);
+        write();
+
+        assertThat(map.aside()).isEmpty();
+    }
+
+    @Test
     void nodesThatFailOneAfterAnotherLeaveHalfWorking() {
         growTo(4);
         for (String node : List.of("n0", "n1", "n2")) {

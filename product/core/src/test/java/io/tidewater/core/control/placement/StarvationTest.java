@@ -43,6 +43,14 @@ class StarvationTest {
     }
 
     @Test
+    void aNearlyIdleMachineThatIsSlowToWakeIsNotStarved() {
+        pass(100, 100, 5, 5, 0);
+
+        assertThat(starvation.isStarved()).isFalse();
+        assertThat(starvation.withheld().highPercent()).isEqualTo(50);
+    }
+
+    @Test
     void oneLongPauseIsNoStarvationButSeveralAre() {
         pass(1, 5_000, 0, 0, 5_000);
         pass(2, 100, 50, 0, 0);
