@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 import subprocess
 from collections.abc import Iterator
 from datetime import date
@@ -163,7 +164,7 @@ def test_so_are_those_of_tidewaters_own_tables(cluster: Cluster) -> None:
     cluster.run("table", "create", "choices.source", "--columns", "id long")
     cluster.run("append", "choices.source", "rows.csv")
     *_, folder, metadata = cluster.json("checkpoint", "choices.source")["metadata_location"].split("/")
-    part = metadata.replace("v-3-", "d0-s0-").replace("metadata.json", "parquet")
+    part = re.sub(r"f5.-\d+-", "d0-s0-", metadata).replace("metadata.json", "parquet")
     for name in ("copy", folder, "alone"):
         save(f"{name}/{part}", 1)
     place(f"copy/{metadata}").touch()

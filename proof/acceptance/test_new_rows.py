@@ -42,7 +42,9 @@ def test_every_interface_gives_the_rows_since_a_position(frail: FrailCluster) ->
         receipts = [tw.checkpoint(CLICKS), *(produce(tw, end) for end in range(10, 180, 10))]
         frail.run("shard", "split", shards_of(frail, CLICKS)[0], "--yes")
         tw.add_column(CLICKS, "url", pa.string())
-        wait_until(lambda: "-v-3o-" not in tw.checkpoint(CLICKS).metadata_location, "every file to be rewritten")
+        wait_until(
+            lambda: not re.search("-f5[1357]-", tw.checkpoint(CLICKS).metadata_location), "every file to be rewritten"
+        )
         last = produce(tw, 200)
 
         for n, earlier in enumerate(receipts):

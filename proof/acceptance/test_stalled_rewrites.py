@@ -123,7 +123,7 @@ def test_a_dropped_column_turns_nobody_away(cluster: FrailCluster, tw: Client) -
 
     receipt = tw.checkpoint(table)
 
-    assert "-v-3o-" in receipt.metadata_location
+    assert re.search("-f5[1357]-", receipt.metadata_location)
     assert in_catalog(table, "s.b = 3") == 1
     in_polars = read_with_polars.pinned(receipt).filter(pl.col("s").struct.field("b") == 3).collect().to_dicts()
     assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == in_polars == [{"id": 1, "s": {"b": 3}}]

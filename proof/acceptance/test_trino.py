@@ -153,3 +153,17 @@ def test_a_table_with_a_key_has_one_row_for_each(tw: Client, sql: Sql, rule: dic
         assert sql(f"select id, n from tidewater.{name} order by id") == expected
         assert sql(f"select count(*) from tidewater.{name}") == [[len(expected)]]
         assert sql(f"select id, n from tidewater.{name} where n = 3 order by id") == [e for e in expected if e[1] == 3]
+
+
+def test_a_version_that_is_registered_in_another_catalog_is_read(tw: Client, sql: Sql) -> None:
+    tw.create_table("web.latest", {"id": "int64", "n": "int64"}, key=["id"])
+    with tw.stream("web.latest", "job") as stream:
+        stream.append([{"id": 1, "n": 1}, {"id": 2, "n": 1}])
+        tw.checkpoint("web.latest")
+        stream.append([{"id": 1, "n": 2}])
+    folder, _, name = tw.checkpoint("web.latest").metadata_location.rpartition("/")
+
+    sql("create schema if not exists results.registered")
+    sql(f"call results.system.register_table('registered', 'latest', '{folder}', '{name}')")
+
+    assert sql("select id, n from results.registered.latest order by id") == [[1, 2], [2, 1]]

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 import threading
 import time
 from dataclasses import dataclass, field, replace
@@ -14,7 +15,9 @@ PYTHON_CLIENT = "the Python client"  # stands for the node, which the library do
 NO_REPLY = "no_reply"
 MALFORMED = "malformed"
 UNREADABLE = "unreadable"  # the store gave a stock reader its files, and it could not read them
-OLD_FILES = "v-3o-"  # docs/readers.md: stock readers may misread a version with this in its location
+OLD_FILES = re.compile(
+    "v-3o-|-f5[1357]-"
+)  # docs/readers.md: stock readers may misread a version with this in its location
 UNKNOWN_OUTCOMES = frozenset({NO_REPLY, MALFORMED, "moved", "unavailable", "replaying", "busy", "internal"})
 
 

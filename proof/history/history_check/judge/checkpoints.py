@@ -86,7 +86,7 @@ def misleading_versions_are_withheld(facts: Facts) -> Cases:
     for event, version in offers:
         if event.sent > facts.upgraded and not version.get("withheld"):
             location = version["metadata_location"]
-            marked = OLD_FILES in location and version["table_id"] not in pruned and not rolled
+            marked = OLD_FILES.search(location) and version["table_id"] not in pruned and not rolled
             yield (
                 f"{event} gave {location}: {misread.get(location, 'it has older files')}"
                 if marked or location in misread

@@ -144,7 +144,7 @@ class _Keyed:
 
     def _read_as_stock(self, receipt: Json) -> list[Json] | None:
         """A failure is recorded as that of any read of a version."""
-        if not self._versions.available or OLD_FILES in receipt["metadata_location"] or random.random() < 0.6:
+        if not self._versions.available or OLD_FILES.search(receipt["metadata_location"]) or random.random() < 0.6:
             return None
         sent = self._client.recorder.now()
         if outcome(reply := self._versions.survey(receipt, standing)) != "standing":

@@ -114,7 +114,7 @@ def _misreading_of_added(table: Any, rows: Any) -> str | None:
     added = [
         each for each in table.schema().fields if each.field_id not in first and str(each.field_type) in NEVER_SENT
     ]
-    if not added or (OLD_FILES not in table.metadata_location and random.random() < 0.5):
+    if not added or (not OLD_FILES.search(table.metadata_location) and random.random() < 0.5):
         return None
     name = added[-1].name
     where = f"{name} != {NEVER_SENT[str(added[-1].field_type)]} and {name} is not null"

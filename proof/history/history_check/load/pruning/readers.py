@@ -60,7 +60,7 @@ class Readers:
     def _read_whole(self, receipt: Json) -> Json:
         """A failure is recorded as that of any read of a version."""
         sent, node = self._client.recorder.now(), ""
-        if self._versions.available and OLD_FILES not in receipt["metadata_location"] and random.random() < 0.5:
+        if self._versions.available and not OLD_FILES.search(receipt["metadata_location"]) and random.random() < 0.5:
             reply = self._versions.survey(receipt, marked.survey)
         else:
             reply = self._scan_pinned(node := random.choice(self._client.wire.nodes), receipt, {"format": "jsonl"})

@@ -346,8 +346,13 @@ public final class IcebergLake implements Lake {
 
     /** That file's JSON as {@link WholeHistory#of} gives it. The file holds only the newest snapshots. */
     public CompletableFuture<List<byte[]>> withHistory(
-            String metadataKey, byte[] stored, boolean onlyCurrent, ReaderLibrary reader, Set<String> lost) {
-        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, reader, lost);
+            String metadataKey,
+            byte[] stored,
+            boolean onlyCurrent,
+            ReaderLibrary reader,
+            Set<String> lost,
+            long mostBytes) {
+        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent, reader, lost, mostBytes);
     }
 
     /**

@@ -20,8 +20,10 @@
  *   <li>{@code pRANGE-mSCHEMA-sOLDEST} for a {@code .shelf.avro}, which lists small files for which the working
  *       manifest had no room.
  *   <li>{@code l} for a {@code .list.avro}, and {@code h} for a {@code .history.json}.
- *   <li>{@code v-3} for a {@code .metadata.json}, or {@code v-3o} while it has files that are yet to be rewritten for
- *       stock readers.
+ *   <li>{@code f5FLAGS-BYTES} for a {@code .metadata.json}. FLAGS is one hex digit: 1 while it has files that are yet
+ *       to be rewritten for stock readers, plus 2 if no stock reader misreads those, plus 4 if it has enough new files
+ *       to be worth a round. BYTES counts its uncompressed pages if they swell it, and is otherwise 0.
+ *   <li>Before level 5, {@code v-3} for that file, or {@code v-3o} for flag 1. {@code loose-} before it is flag 4.
  * </ul>
  *
  * <p>{@code rBYTES-} before a manifest's or a version's name counts uncompressed pages. Names from earlier formats can

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,6 +218,27 @@ class HistoryTest {
         int listed = TableMetadataParser.fromJson(stored).snapshots().size();
 
         assertSoftly(fault -> fault.assertThat(snapshots()).hasSize(listed));
+    }
+
+    @Test
+    void aHistoryThatDoesNotFitALoadStartsLaterWithAnOverwriteThatStandsForTheRest() {
+        commitFor(Duration.ofHours(3), Duration.ofSeconds(20));
+        int wholeBytes = table.served().length;
+        assertThat(table.served(false, wholeBytes)).isEqualTo(table.served());
+
+        for (int most : List.of(wholeBytes - 1, wholeBytes / 2, wholeBytes / 4)) {
+            byte[] json = table.served(false, most);
+            TableMetadata served = TableMetadataParser.fromJson(new String(json, UTF_8));
+            assertThat(json.length).isBetween(most - wholeBytes / 3, most);
+            assertThat(served.snapshots().getFirst().operation()).isEqualTo("overwrite");
+            assertThat(new StockReader(table.store, table.base.metadataKey(), json).rows())
+                    .hasSize(commits);
+            // A reader that loads the other snapshots later finds those that its log has named.
+            assertThat(new String(table.served(true, most), UTF_8).split("timestamp-ms", -1))
+                    .hasSize(served.snapshots().size() + 2);
+        }
+        assertThat(new StockReader(table.store, table.base.metadataKey(), table.served(false, 0)).rows())
+                .hasSize(commits);
     }
 
     private void commitOne() {

@@ -570,7 +570,7 @@ class OutdatedFilesTest {
 
     private static Upkeep upkeepIfNamed(TestTable table, String stem) {
         BaseTable made = table.base;
-        String key = made.metadataKey().replaceFirst("v-3o?-", stem);
+        String key = made.metadataKey().replaceFirst("f5.-\\d+-", stem);
         return table.lake.upkeepOf(
                 table.definition, new BaseTable(key, made.manifestListKey(), made.snapshotId(), false));
     }

@@ -366,9 +366,18 @@ final class TestTable {
 
     /** The current version as the catalog gives it. */
     byte[] served() {
+        return served(false, Long.MAX_VALUE);
+    }
+
+    byte[] served(boolean onlyCurrent, long mostBytes) {
         var json = new ByteArrayOutputStream();
         Futures.await(lake.withHistory(
-                        base.metadataKey(), store.objects.get(base.metadataKey()), false, ReaderLibrary.OTHER, lost))
+                        base.metadataKey(),
+                        store.objects.get(base.metadataKey()),
+                        onlyCurrent,
+                        ReaderLibrary.OTHER,
+                        lost,
+                        mostBytes))
                 .forEach(json::writeBytes);
         return json.toByteArray();
     }

@@ -27,7 +27,8 @@ final class LakeTables {
     private static final Pattern OWN_DATA =
             Pattern.compile(".*\\d{12}-(p\\d+)?[cd]\\d+(-t[\\d_]+)?(-s\\d+)?-\\p{XDigit}{8}\\.parquet");
 
-    private static final Pattern OWN_METADATA = Pattern.compile(".+-v(-[23]o?)?-\\p{XDigit}{8}\\.metadata\\.json");
+    private static final Pattern OWN_METADATA =
+            Pattern.compile(".+-(v(-[23]o?)?|f5\\p{XDigit}-\\d+)-\\p{XDigit}{8}\\.metadata\\.json");
 
     /** The metadata may all lie in the table's folder in another bucket. */
     private static final Pattern OWN_FOLDER = Pattern.compile("\\p{XDigit}{16}-\\d+");

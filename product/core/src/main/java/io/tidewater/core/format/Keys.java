@@ -42,6 +42,9 @@ public final class Keys {
     /** Ends the key of a mark that no log has reached, since it stands for a loss that the log has gone on from. */
     public static final String AHEAD = "-ahead";
 
+    /** From level 5, a metadata file's name ends with this, a digit of flags, a number and its checksum. */
+    public static final String HEX_MARKS = "f5";
+
     private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;
@@ -221,6 +224,13 @@ public final class Keys {
                 .inEach(buckets).stream()
                         .map(folder -> folder.uploads(epoch.epoch()))
                         .toList();
+    }
+
+    /** Where {@link #HEX_MARKS} stands in a metadata file's key, or -1 if its name has an earlier form. */
+    public static int hexMarksIn(String metadataKey) {
+        int end = metadataKey.lastIndexOf('-', metadataKey.lastIndexOf('-') - 1);
+        int at = end - HEX_MARKS.length() - 1;
+        return metadataKey.startsWith(HEX_MARKS, at) && metadataKey.startsWith("-", at - 1) ? at : -1;
     }
 
     /** What the keys of one upload start with. */

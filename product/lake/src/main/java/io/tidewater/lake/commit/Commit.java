@@ -254,12 +254,9 @@ public final class Commit {
         if (level >= TimeTravelGuard.STORED_FROM_LEVEL) {
             next = next.withSnapshots(TimeTravelGuard.storedSnapshotsOf(next));
         }
-        String prefix = !wantsMaintenance && isLoose() ? VersionNames.loose(keyPrefix) : keyPrefix;
+        var marks = new VersionNames.Marks(outdated, legible, !wantsMaintenance && isLoose(), swellingBytes());
         Upload metadata = CheckedKeys.name(
-                RawBytes.prefixed(legible ? VersionNames.legible(prefix) : prefix, swellingBytes())
-                        + VersionNames.stemOf(outdated),
-                ".metadata.json",
-                CommitChecks.readableJson(table.name(), next));
+                marks.stemAfter(keyPrefix, level), ".metadata.json", CommitChecks.readableJson(table.name(), next));
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests), deletes));
         BaseTable base = snapshots.isEmpty()

@@ -26,7 +26,7 @@ public final class History {
     /** A consumer that is away for six hours has one more in which to catch up. */
     public static final Duration DEFAULT_KEEP = Duration.ofHours(7);
 
-    /** The default time at a commit a second. It bounds a load from the catalog at about 14 MB. */
+    /** The default time at a commit a second. It bounds a load of the whole history at about 14 MB. */
     private static final int MOST_SNAPSHOTS = 30_000;
 
     private static final long NOT_YET = Long.MAX_VALUE;

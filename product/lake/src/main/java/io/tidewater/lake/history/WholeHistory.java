@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A version of a table with every snapshot that is kept, as the catalog serves it. That can be over 10 MB of JSON, so it
+ * A version of a table with every snapshot that is kept, as the catalog serves it. That can be megabytes of JSON, so it
  * is given in parts which all its readers, and those of later versions, share. Thread-safe.
  */
 public final class WholeHistory {
@@ -40,6 +40,9 @@ public final class WholeHistory {
      * they find files by their full paths. ClickHouse does not, so it is given the real one.
      */
     private static final String ENGINES = "/engines";
+
+    /** AWS Glue refuses a load of over 5 MB. This leaves room under 4 MB for what the catalog puts around the metadata. */
+    public static final long USUAL_BYTES = 3_900_000;
 
     /** Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item. */
     private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog, boolean hasRefusals) {
@@ -62,6 +65,15 @@ public final class WholeHistory {
                     later.toByteArray(),
                     log.toByteArray(),
                     stored.stream().anyMatch(guard::refuses));
+        }
+
+        long bytes() {
+            return laterSnapshots.length
+                    + laterLog.length
+                    + first.stream()
+                            .mapToLong(
+                                    each -> Metadata.toJson(each).length + Metadata.toJson(each.logEntry()).length + 2)
+                            .sum();
         }
 
         /**
@@ -104,9 +116,10 @@ public final class WholeHistory {
      *
      * @param onlyCurrent leaves out the other snapshots. The log stays whole, for readers that fetch them later
      * @param lost segments that are known to be. Any other that is missing fails this, since the version may only have expired
+     * @param mostBytes makes the history start later if it would not fit. The metadata file's own snapshots are always served
      */
     public CompletableFuture<List<byte[]>> of(
-            Metadata stored, boolean onlyCurrent, ReaderLibrary reader, Set<String> lost) {
+            Metadata stored, boolean onlyCurrent, ReaderLibrary reader, Set<String> lost, long mostBytes) {
         Metadata table =
                 reader == ReaderLibrary.JAVA ? stored.with(stored.location() + ENGINES, stored.properties()) : stored;
         if (table.snapshots().isEmpty()) {
@@ -130,7 +143,7 @@ public final class WholeHistory {
                     var runs = new ArrayList<Run>();
                     found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
                     runs.add(newest);
-                    runs.set(0, runs.getFirst().asOldest());
+                    keepNewest(table, runs, mostBytes);
                     return join(
                             table,
                             runs,
@@ -148,6 +161,25 @@ public final class WholeHistory {
                                                     : runs.stream())
                                     .toList());
                 });
+    }
+
+    /** Takes the oldest runs out of the list until the others fit. */
+    private static void keepNewest(Metadata table, List<Run> runs, long mostBytes) {
+        while (true) {
+            runs.set(0, runs.getFirst().asOldest());
+            long excess = runs.size() == 1
+                    ? 0
+                    : join(table, runs, runs).stream()
+                                    .mapToLong(part -> part.length)
+                                    .sum()
+                            - mostBytes;
+            if (excess <= 0) {
+                return;
+            }
+            while (excess > 0 && runs.size() > 1) {
+                excess -= runs.removeFirst().bytes();
+            }
+        }
     }
 
     private static Snapshot parseable(Snapshot snapshot) {

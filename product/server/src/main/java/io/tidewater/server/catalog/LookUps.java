@@ -16,6 +16,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.history.ReaderLibrary;
+import io.tidewater.lake.history.WholeHistory;
 import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
@@ -44,6 +45,7 @@ import java.util.function.Supplier;
 
 /** Finds the version of a base table that a name in the catalog stands for. */
 final class LookUps {
+    private static final String HISTORY = "X-Tidewater-History";
     private static final int LARGEST_WHOLE_ANSWER = 256 << 10;
 
     /** What a metadata file takes while it is parsed and written again, for each of its bytes. */
@@ -149,13 +151,19 @@ final class LookUps {
             case "refs" -> true;
             default -> throw new TidewaterException(ErrorCode.BAD_REQUEST, "snapshots must be all or refs");
         };
+        long mostBytes = switch (Objects.requireNonNullElse(exchange.header(HISTORY), "recent")) {
+            case "recent" -> WholeHistory.USUAL_BYTES;
+            case "whole" -> Long.MAX_VALUE;
+            default -> throw new TidewaterException(ErrorCode.BAD_REQUEST, HISTORY + " must be recent or whole");
+        };
         String location = store.locationOf(key);
         ObjectNode config = JsonNodeFactory.instance.objectNode();
         configByBucket.apply(store.buckets().numberOf(key).orElseThrow()).forEach(config::put);
         new TreeMap<>(signing.configFor(exchange, nameIn(exchange.parameters()).table())).forEach(config::put);
         ReaderLibrary reader = libraryOf(exchange);
         // A version never changes, and nor does the history that it is served with.
-        String tag = "\"" + UUID.nameUUIDFromBytes((location + onlyCurrent + reader + config).getBytes(UTF_8)) + "\"";
+        String tag = "\""
+                + UUID.nameUUIDFromBytes((location + onlyCurrent + mostBytes + reader + config).getBytes(UTF_8)) + "\"";
         if (Objects.requireNonNullElse(exchange.header("if-none-match"), "").contains(tag)) {
             exchange.addHeader("ETag", tag);
             return new Answer(304, Answer.JSON, new byte[0]);
@@ -171,7 +179,7 @@ final class LookUps {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
                     key,
                     small ? 0 : (long) PARSED_GROWTH * stored.length,
-                    () -> lake.withHistory(key, stored, onlyCurrent, reader, lost))));
+                    () -> lake.withHistory(key, stored, onlyCurrent, reader, lost, mostBytes))));
             parts.add(new byte[] {'}'});
             exchange.addHeader("ETag", tag);
             return answerOf(exchange, parts);

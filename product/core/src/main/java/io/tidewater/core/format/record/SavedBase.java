@@ -2,10 +2,16 @@ package io.tidewater.core.format.record;
 
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Timeline;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link BaseTable} as it is stored. */
+/**
+ * A {@link BaseTable} as it is stored.
+ *
+ * @param nameForm keeps out a node of 0.4, which would take a name in hex digits for one of release 0.1
+ */
 public record SavedBase(
         String metadataKey,
         @Nullable String manifestListKey,
@@ -14,7 +20,8 @@ public record SavedBase(
         long sequence,
         long branch,
         List<EndedTimeline> ended,
-        @Nullable Long purgeAtMillis) {
+        @Nullable Long purgeAtMillis,
+        @Since(5) @Nullable Integer nameForm) {
     /** A {@link Timeline.Span} as it is stored. */
     public record EndedTimeline(long id, long offset, long through) {}
 
@@ -30,7 +37,8 @@ public record SavedBase(
                 timeline.ended().stream()
                         .map(span -> new EndedTimeline(span.id(), span.offset(), span.through()))
                         .toList(),
-                base.purgeAtMillis());
+                base.purgeAtMillis(),
+                Keys.hexMarksIn(base.metadataKey()) < 0 ? null : 5);
     }
 
     public BaseTable restore() {
