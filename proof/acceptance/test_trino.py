@@ -6,6 +6,7 @@ import re
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -48,14 +49,13 @@ def tw(cluster: DevCluster) -> Iterator[Client]:
         yield client
 
 
-def write_catalogs(cluster: DevCluster, folder: Path) -> list[Path]:
+def write_catalogs(cluster: DevCluster, folder: Path, other: str) -> list[Path]:
     """The manual's catalog with this cluster's addresses, and an Iceberg catalog for results in the same store."""
     [shown] = re.findall(r"```properties\n(.*?)```", RECIPE, re.DOTALL)
     ours = shown.replace("http://127.0.0.1:7400", cluster.env["TIDEWATER_URL"])
     ours = ours.replace("http://127.0.0.1:7499", cluster.env["AWS_ENDPOINT_URL"])
     ours = re.sub(r"\$\{ENV:(\w+)}", lambda variable: cluster.env[variable[1]], ours)
-    results = re.sub(r"(?m)^iceberg\..*\n", "", ours) + "iceberg.catalog.type=testing_file_metastore\n"
-    results += "hive.metastore.catalog.dir=s3://results/warehouse\n"
+    results = re.sub(r"(?m)^iceberg\..*\n", "", ours) + other
     (folder / "tidewater.properties").write_text(ours + "iceberg.remove-orphan-files.min-retention=0s\n")
     (folder / "results.properties").write_text(results)
     return sorted(folder.glob("*.properties"))
@@ -63,12 +63,19 @@ def write_catalogs(cluster: DevCluster, folder: Path) -> list[Path]:
 
 @pytest.fixture(scope="module")
 def sql(cluster: DevCluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Sql]:
-    folder = tmp_path_factory.mktemp("trino")
+    other = "iceberg.catalog.type=testing_file_metastore\nhive.metastore.catalog.dir=s3://results/warehouse\n"
+    with start_trino(cluster, tmp_path_factory.mktemp("trino"), other) as run:
+        yield run
+
+
+@contextmanager
+def start_trino(cluster: DevCluster, folder: Path, other: str) -> Iterator[Sql]:
+    """`other` says where the catalog `results` keeps its tables."""
     jars = (FOLDER / "target/class-path").read_text()  # scripts/test fetches them
     java = Path(subprocess.check_output([ROOT / "scripts/find-jdk"], text=True).strip(), "bin/java")
     command = [java, *JAVA_FLAGS, f"-Djava.io.tmpdir={folder}", "-cp", jars, FOLDER / "Server.java"]
     with subprocess.Popen(
-        [str(word) for word in (*command, *write_catalogs(cluster, folder))],
+        [str(word) for word in (*command, *write_catalogs(cluster, folder, other))],
         env=CLEAN_ENV | {"AWS_EC2_METADATA_DISABLED": "true"},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
@@ -83,8 +90,10 @@ def sql(cluster: DevCluster, tmp_path_factory: pytest.TempPathFactory) -> Iterat
                 raise RefusedError(answer["error"])
             return answer["rows"]
 
-        yield run
-        trino.kill()
+        try:
+            yield run
+        finally:
+            trino.kill()
 
 
 def test_the_recipe_reads_every_acknowledged_row_and_stores_its_result_elsewhere(tw: Client, sql: Sql) -> None:
@@ -153,17 +162,3 @@ def test_a_table_with_a_key_has_one_row_for_each(tw: Client, sql: Sql, rule: dic
         assert sql(f"select id, n from tidewater.{name} order by id") == expected
         assert sql(f"select count(*) from tidewater.{name}") == [[len(expected)]]
         assert sql(f"select id, n from tidewater.{name} where n = 3 order by id") == [e for e in expected if e[1] == 3]
-
-
-def test_a_version_that_is_registered_in_another_catalog_is_read(tw: Client, sql: Sql) -> None:
-    tw.create_table("web.latest", {"id": "int64", "n": "int64"}, key=["id"])
-    with tw.stream("web.latest", "job") as stream:
-        stream.append([{"id": 1, "n": 1}, {"id": 2, "n": 1}])
-        tw.checkpoint("web.latest")
-        stream.append([{"id": 1, "n": 2}])
-    folder, _, name = tw.checkpoint("web.latest").metadata_location.rpartition("/")
-
-    sql("create schema if not exists results.registered")
-    sql(f"call results.system.register_table('registered', 'latest', '{folder}', '{name}')")
-
-    assert sql("select id, n from results.registered.latest order by id") == [[1, 2], [2, 1]]

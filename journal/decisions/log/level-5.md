@@ -131,10 +131,10 @@ Trino refuses a metadata file that was registered in another catalog unless its 
 | --- | --- |
 | Move the marks into the dotted word, as in `…-69ac5bfa.v3o.metadata.json` | Trino read that. But clients make a pinned table name out of the file's name, and PyIceberg splits names at dots. Clients of 0.4 would break |
 | Keep the marks only in `base` | Backups and restores judge a version by its key, and so does the catalog for a pinned name |
-| **Spell the marks in hex digits** | Chosen. It fits the pattern as it was read in Trino's source, but has not been run there |
+| **Spell the marks in hex digits** | Chosen. It fits the pattern as it was read in Trino's source, and Trino 483 reads it ([the runs](../readers/other-catalogs.md)) |
 
 The name is `<epoch>-<shard>-<upload>-f5<flags>-<raw bytes>-<suffix>.metadata.json`. A shard's `a` and `b` are hex digits already, and the suffix is today's.
-`flags` is one hex digit: 1 for outdated, plus 2 for legible. `raw bytes` is decimal, and 0 if there are none. An earlier name always has a `v`, so the two cannot be confused. Other files keep their names.
+`flags` is one hex digit: 1 for outdated, plus 2 for legible, plus 4 for loose. `raw bytes` is decimal, and 0 if there are none. An earlier name always has a `v`, so the two cannot be confused. Other files keep their names.
 
 ```cddl
 base = {..., ? name_form: int}                             ; 5 if metadata_key has the new form

@@ -16,6 +16,7 @@ import io.tidewater.cli.backup.BackupCommand;
 import io.tidewater.cli.backup.RestoreCommand;
 import io.tidewater.cli.bench.BenchCommand;
 import io.tidewater.cli.bench.DemoCommand;
+import io.tidewater.cli.catalog.CatalogCommand;
 import io.tidewater.cli.checkpoint.CheckpointCommand;
 import io.tidewater.cli.checkpoint.CompactCommand;
 import io.tidewater.cli.checkpoint.SealCommand;
@@ -101,6 +102,7 @@ final class Commands implements Group {
                 ManifestCommand.class,
                 ShardCommand.class,
                 BucketCommand.class,
+                CatalogCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,
                 VerifyCommand.class,

@@ -80,7 +80,8 @@ public record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
                         ContainerCredentialsProvider.builder().build());
     }
 
-    private static Region configuredRegion() {
+    /** It never asks instance metadata. */
+    public static Region configuredRegion() {
         try {
             return new AwsRegionProviderChain(new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
                     .getRegion();
