@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.Metadata;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A tablet's merges list its rows in the order of its log. The writer numbers its rows as it sends them. */
@@ -56,6 +58,44 @@ class RowOrderTest {
             }
             assertThat(idsInBase(story)).hasSize(75).isSorted();
         }
+    }
+
+    /** The memory of packed rows takes new ones, but not while a pass is still reading it. */
+    @Test
+    void aSlowPassKeepsItsRowsThoughTheyArePackedAndOthersFollow() {
+        var settings = Story.hasty()
+                .memoryBytes(32 << 10)
+                .passBytes(100)
+                .mergeAge(Duration.ofDays(365))
+                .packInterval(Duration.ofMinutes(2));
+        try (var story = new Story(settings, 1)) {
+            Client.Writer writer = story.open("job");
+            story.await(writer.append(1));
+            story.until(() -> story.tablet(0).generations().loggedBytes() == 0);
+            writeBatches(story, writer);
+
+            // The pass has more pieces than it works on at once, so the last are read only after this.
+            var uploads = story.hold(Story.uploading(ToyLake.DATA_SUFFIX));
+            var checkpoint = story.newClient().checkpoint(Story.ORDERS);
+            story.untilHit(uploads);
+            long heldFromNanos = story.world.nowNanos();
+            long packs = story.count(Count.PACKS);
+            while (story.count(Count.PACKS) < packs + 2) {
+                writeBatches(story, writer);
+            }
+            assertThat(Duration.ofNanos(story.world.nowNanos() - heldFromNanos))
+                    .as("too short a time for the pass to fail and begin again")
+                    .isLessThan(Duration.ofSeconds(25));
+            uploads.lift();
+            story.await(checkpoint);
+
+            assertThat(idsInBase(story)).isSorted().doesNotHaveDuplicates();
+        }
+    }
+
+    private static void writeBatches(Story story, Client.Writer writer) {
+        story.await(
+                Futures.all(Stream.generate(() -> writer.append(2)).limit(100).toList()));
     }
 
     private static Story story(Duration packInterval, long passBytes) {

@@ -1,8 +1,8 @@
 package io.tidewater.core.shard.state;
 
 import java.lang.ref.WeakReference;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * A node's arrays for {@link Slab slabs}. A slab lives for about a pack interval, and the collector can find such an array dead only by
@@ -21,7 +21,7 @@ public final class SlabPool {
     private static final int HEADER_BYTES = 64;
 
     private final int slabBytes;
-    private final Deque<WeakReference<byte[]>> idle = new ConcurrentLinkedDeque<>();
+    private final Queue<WeakReference<byte[]>> idle = new ConcurrentLinkedQueue<>();
 
     public SlabPool(long rowMemoryBytes) {
         slabBytes = Integer.highestOneBit(Math.clamp(rowMemoryBytes / SLABS_IN_MEMORY, LEAST_BYTES, MOST_BYTES))
@@ -49,6 +49,6 @@ public final class SlabPool {
     }
 
     void giveBack(byte[] array) {
-        idle.push(new WeakReference<>(array));
+        idle.add(new WeakReference<>(array));
     }
 }

@@ -58,8 +58,10 @@ public final class Streams {
     private long lastToken;
     private long entryBytes;
 
-    // Most tablets have one writer, whose appends all carry the same string, so it need not even be read.
+    // Most tablets have one writer. Its appends carry one string as they come and another as they are applied, and
+    // neither need even be read.
     private @Nullable String lastName;
+    private @Nullable String sameName;
     private @Nullable LiveStream last;
 
     public Streams(List<StreamEntry> saved, List<SavedTablet.FormerWriter> formerWriters, long lastToken) {
@@ -422,8 +424,10 @@ public final class Streams {
 
     @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // An equal string only costs the look-up.
     private @Nullable LiveStream appendedTo(String stream) {
-        if (stream != lastName) {
-            last = entries.get(stream);
+        if (stream != lastName && stream != sameName) {
+            LiveStream found = entries.get(stream);
+            sameName = found != null && found == last ? lastName : null;
+            last = found;
             lastName = stream;
         }
         return last;
@@ -431,6 +435,7 @@ public final class Streams {
 
     private void forgetLast() {
         lastName = null;
+        sameName = null;
         last = null;
     }
 
