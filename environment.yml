@@ -5,6 +5,7 @@ dependencies:
   - python=3.13
   - pyiceberg
   - s3fs
+  - adlfs
   - pyarrow
   - aiohttp
   - hatchling

@@ -3,23 +3,22 @@
 usage: python read_with_polars.py TABLE
 """
 
-import os
 import sys
 
 import polars as pl
 import tidewater
+from pyiceberg.table import StaticTable
 
 from receipts import readable_checkpoint
+from store_settings import polars_store_settings, pyiceberg_store_settings, s3_settings
 
 
 def pinned(receipt: tidewater.Receipt) -> pl.LazyFrame:
-    store = {
-        "s3.endpoint": os.environ["AWS_ENDPOINT_URL"],
-        "s3.region": os.environ["AWS_REGION"],
-        "s3.access-key-id": os.environ["AWS_ACCESS_KEY_ID"],
-        "s3.secret-access-key": os.environ["AWS_SECRET_ACCESS_KEY"],
-    }
-    return pl.scan_iceberg(receipt.metadata_location, snapshot_id=receipt.snapshot_id, storage_options=store)
+    location = receipt.metadata_location
+    if "s3://" in location:
+        return pl.scan_iceberg(location, snapshot_id=receipt.snapshot_id, storage_options=s3_settings())
+    table = StaticTable.from_metadata(location, pyiceberg_store_settings(location))
+    return pl.scan_iceberg(table, snapshot_id=receipt.snapshot_id, storage_options=polars_store_settings(location))
 
 
 if __name__ == "__main__":

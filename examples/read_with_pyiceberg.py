@@ -11,11 +11,13 @@ from pyiceberg.table import Table
 
 from catalog_settings import pyiceberg_settings
 from receipts import readable_checkpoint
+from store_settings import pyiceberg_store_settings
 
 
 def pinned(receipt: tidewater.Receipt) -> Table:
-    # The catalog gives the store's endpoint, and the keys come from AWS_*.
-    return RestCatalog("tidewater", **pyiceberg_settings()).load_table(receipt.pinned_name)
+    # The catalog gives the store's endpoint, and the keys come from the cloud's usual variables.
+    settings = pyiceberg_settings() | pyiceberg_store_settings(receipt.metadata_location)
+    return RestCatalog("tidewater", **settings).load_table(receipt.pinned_name)
 
 
 if __name__ == "__main__":

@@ -142,6 +142,13 @@
                     <exclude>module-info.class</exclude>
                   </excludes>
                 </filter>
+                <!-- Help names the commands that open a store, which run from the other jar. -->
+                <filter>
+                  <artifact>io.tidewater:tidewater-cloud</artifact>
+                  <includes>
+                    <include>io/tidewater/store/cloud/**</include>
+                  </includes>
+                </filter>
                 <!-- Help lists a node's settings, and one of them is an address. -->
                 <filter>
                   <artifact>io.vertx:vertx-core</artifact>

@@ -1,53 +1,19 @@
 """The tutorial prints what it says it does, and the examples and packages work outside the checkout."""
 
-import os
 import re
-import subprocess
 import sys
 import tarfile
 import zipfile
 from pathlib import Path
 
-from harness import CLEAN_ENV, CLIENT_JAR, JDK_17, LAUNCHER, ROOT, SPARK_ENV, VERSION, DevCluster, iceberg_jars
+from harness import CLIENT_JAR, JDK_17, LAUNCHER, ROOT, SPARK_ENV, VERSION, DevCluster, iceberg_jars
+from tutorial import follow_the_tutorial, run
 
 DEPLOYED_JVM = True
 
-SEPARATOR = "--- next step"
-
-
-def run(*command: object, cwd: Path, env: dict[str, str]) -> str:
-    done = subprocess.run(
-        list(map(str, command)),
-        cwd=cwd,
-        env={**CLEAN_ENV, **env},
-        capture_output=True,
-        text=True,
-        timeout=900,
-        check=False,
-    )
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout
-
 
 def test_the_tutorial(dev: DevCluster, tmp_path: Path) -> None:
-    tutorial = (ROOT / "docs/tutorial.md").read_text()
-    start, *steps = re.findall(r"```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?", tutorial, re.DOTALL)
-    assert start == ("./tidewater dev\n", ""), "the fixture does this step, on free ports"
-    (tmp_path / ".tidewater").symlink_to(dev.directory)
-    for name in ("tidewater", "examples", "python"):
-        (tmp_path / name).symlink_to(ROOT / name)
-    # pip installs the client, and finds the other packages in this environment instead of an index.
-    run(sys.executable, "-m", "venv", "--system-site-packages", ".venv", cwd=tmp_path, env={})
-    offline = {"PIP_NO_INDEX": "1", "PIP_NO_BUILD_ISOLATION": "0", "PATH": f"{tmp_path}/.venv/bin:{os.environ['PATH']}"}
-
-    script = f"echo {SEPARATOR}\n".join(commands for commands, _ in steps)
-    printed = run("bash", "-euo", "pipefail", "-c", script, cwd=tmp_path, env=offline).split(f"{SEPARATOR}\n")
-
-    for (commands, shown), actual in zip(steps, printed, strict=True):
-        pattern = ".*".join(map(re.escape, (shown or "…\n").replace("\n…\n", "…\n").split("…\n")))
-        assert re.fullmatch(pattern, actual, re.DOTALL), f"{commands}printed:\n{actual}"
-    [quoted] = re.findall(r"```python\n(.*?)```", tutorial, re.DOTALL)
-    assert quoted in (ROOT / "examples/ingest.py").read_text()
+    follow_the_tutorial(dev, tmp_path, {})
 
 
 def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster, tmp_path: Path) -> None:

@@ -25,7 +25,7 @@ from harness import (
     store_variables,
     wait_until,
 )
-from test_examples import run
+from tutorial import run
 
 TOKEN = "admin-0123456789abcdef"
 

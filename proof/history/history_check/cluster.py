@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from history_check.clocks import wrong_clock
+from history_check.clouds import Cloud
 from history_check.late_writes import LOG_THE_TRAIL, late_writes
 from history_check.ports import free_port
 
@@ -24,7 +25,7 @@ HOST = "127.0.0.1"
 ADVERTISED = "localhost"
 RELAY = Path(__file__).with_name("relay.py")
 STORE = "blob"
-ADDED_BUCKET = "s3://lake-added/history"
+AZURITE = Path(__file__).resolve().parents[3] / "scripts/azurite.py"
 
 
 @dataclass
@@ -35,6 +36,7 @@ class Shape:
     blob_profile: str
     heap: str
     settings: list[str]
+    cloud: Cloud
 
 
 @dataclass
@@ -58,13 +60,17 @@ class Cluster:
         self.rolls = rolls
         self.nodes = [f"node-{index}" for index in range(shape.nodes)]
         self._builds = {STORE: build} | dict.fromkeys(self.nodes, node_build)
-        self.store = ",".join(f"s3://lake-{index}/history" for index in range(shape.buckets))
+        self.cloud = shape.cloud
+        self._bucket_names = [f"lake-{index}" for index in range(shape.buckets)]
+        self.store = ",".join(self.cloud.url(name, "history") for name in self._bucket_names)
+        self.added_bucket = self.cloud.url("lake-added", "history")
         self.token = secrets.token_hex(16) if shape.tls else None
         self.ca_file = str(folder / "ca.pem") if shape.tls else None
         self._ports = {name: free_port() for name in self.nodes}
         self.urls = [f"{'https' if shape.tls else 'http'}://{ADVERTISED}:{port}" for port in self._ports.values()]
         store_port, store_tls_port = free_port(), free_port()
-        self.endpoint = f"http://{HOST}:{store_port}"
+        self._store_port = store_port
+        self.endpoint = self.cloud.endpoint(f"http://{HOST}:{store_port}")
         self.buckets = [f"bucket-{index}" for index in range(shape.buckets)]
         self.quirks = {name: Quirks() for name in self.nodes}
         self._build, self._heap, self._settings = build, shape.heap, shape.settings
@@ -84,7 +90,8 @@ class Cluster:
         secure_store = shape.tls and not first_release
         self._relays = {bucket: (HOST, free_port(), STORE) for bucket in self.buckets}
         scheme = "https" if secure_store else "http"
-        self.endpoints = ",".join(f"{scheme}://{host}:{port}" for host, port, _ in self._relays.values())
+        origins = [f"{scheme}://{host}:{port}" for host, port, _ in self._relays.values()]
+        self.endpoints = ",".join(map(self.cloud.endpoint, origins))
         self._lead_to(STORE, store_tls_port if secure_store else store_port)
         for index, (name, port) in enumerate(self._ports.items()):
             relays_host = f"127.0.1.{index + 1}"
@@ -93,8 +100,7 @@ class Cluster:
             self._lead_to(name, port)
 
     def variables(self, key_id: str) -> dict[str, str]:
-        keys = {"AWS_ACCESS_KEY_ID": key_id, "AWS_SECRET_ACCESS_KEY": "unused", "AWS_REGION": "us-east-1"}
-        return keys | {"AWS_ENDPOINT_URL": self.endpoint, "AWS_EC2_METADATA_DISABLED": "true"}
+        return self.cloud.variables(key_id, self.endpoint)
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -169,7 +175,7 @@ class Cluster:
     def add_bucket(self) -> None:
         if (self.rolls or not self.old_nodes()) and not self._has_added:
             self._has_added = True
-            self.command(["bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"])
+            self.command(["bucket", "add", "--yes", self.added_bucket, f"--store={self.store}"])
 
     def late_writes(self, tables_dropped: bool) -> dict[str, float]:
         with (self.folder / f"{STORE}.log").open() as trail:
@@ -200,6 +206,9 @@ class Cluster:
         if name in self._relays:
             host, port, called = self._relays[name]
             return self._launch(name, [sys.executable, "-I", RELAY, host, port, self.folder / f"{called}.port"], {})
+        if name == STORE and self.cloud.is_azure:
+            containers = [*self._bucket_names, "lake-added", "vault"]
+            return self._launch(name, [sys.executable, AZURITE, self._store_port, *containers], {})
         if name == STORE:
             return self._launch_tidewater(name, self._build, ["blob", *self._store_flags], LOG_THE_TRAIL)
         quirks = self.quirks[name]

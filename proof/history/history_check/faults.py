@@ -14,6 +14,7 @@ from itertools import cycle
 from math import inf
 from urllib.parse import urlsplit
 
+from history_check.clouds import NOT_ON_AZURITE
 from history_check.cluster import STORE, Cluster, Quirks, link
 from history_check.load import reads
 from history_check.load.client import Client
@@ -115,6 +116,7 @@ class Faults:
         upgrade_at = recorder.now() + (self._upgrade_after or inf)
         kinds = [(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]
         kinds = [(each, 0 if each in QUICK else CALM_SECONDS) for each in self._only] or kinds
+        kinds = [each for each in kinds if not (self._cluster.cloud.is_azure and each[0] in NOT_ON_AZURITE)]
         since_the_roll = 0
         for fault, calm in kinds[self._one_round] if self._one_round else cycle(kinds):
             # It waits until all serve, or a slow machine would see faults and no work.
@@ -164,7 +166,8 @@ class Faults:
 
     def _all_answer(self, route: str) -> bool:
         try:
-            self._tell_store("GET", "stats")
+            if not self._cluster.cloud.is_azure:
+                self._tell_store("GET", "stats")
         except OSError:
             return False
         wire = self._client.wire
@@ -283,7 +286,7 @@ class Faults:
             time.sleep(0.2)
 
     def _impersonate(self, node: str, by_a_copy: bool) -> None:
-        store, copy = "s3://lake-0/stranger", None
+        store, copy = self._cluster.cloud.url("lake-0", "stranger"), None
         if by_a_copy:
             store, copy = self._cluster.store, self._folder / f"copy-{time.monotonic_ns()}"
             with self._frozen(STORE):

@@ -13,7 +13,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from history_check.cli import add_load_options, load_in
-from history_check.cluster import ADDED_BUCKET, Cluster, Shape
+from history_check.clouds import Cloud
+from history_check.cluster import Cluster, Shape
 from history_check.crowding import recording_crowds
 from history_check.faults import AFTER_A_CALM, ONLY_BY_NAME, QUICK, Faults
 from history_check.judge.report import report
@@ -50,7 +51,13 @@ def main() -> int:
     if quick and not options.flood:
         settings.append("workers=3")  # so that checkpoints queue
     shape = Shape(
-        options.nodes, options.buckets, options.tls, options.blob_profile, options.heap, settings + options.set
+        options.nodes,
+        options.buckets,
+        options.tls,
+        options.blob_profile,
+        options.heap,
+        settings + options.set,
+        Cloud(options.cloud),
     )
     cluster = Cluster(
         folder, shape, options.build, old_build or options.build, bool(options.roll_from), from_first_release
@@ -59,6 +66,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with cluster.running(), closing(Recorder(record)) as recorder:
         client = Client(Wire(cluster.urls, cluster.token, cluster.ca_file), recorder)
+        client.leisure = options.leisure
         stages = options.nodes + 2 if options.roll_from else 2
         upgrade_after = options.seconds / stages if old_build else None
         faults = Faults(client, cluster, options.longest_freeze, upgrade_after, options.every_fault, options.fault)
@@ -67,7 +75,9 @@ def main() -> int:
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
         store = (
-            OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention, cluster.late_writes) if can_empty else None
+            OwnStore(f"{cluster.store},{cluster.added_bucket}", options.retention, cluster.late_writes)
+            if can_empty
+            else None
         )
         terms = Terms(0.1, 0.1, history_seconds, options.most_wait, from_first_release, options.busy_machine)
         load = replace(
@@ -129,6 +139,10 @@ def _options() -> argparse.Namespace:
         "--tls", action="store_true", help="tokens, and TLS to the nodes, between them and to the store"
     )
     parser.add_argument("--buckets", type=int, default=1, help="default: %(default)s")
+    parser.add_argument(
+        "--cloud", choices=["s3", "azure", "google"], default="s3", help="azure runs on Azurite, with fewer faults"
+    )
+    parser.add_argument("--leisure", type=float, default=1, metavar="N", help="clients pause N times as long")
     parser.add_argument("--blob-profile", default="none", help="none, s3, s3-strict or s3-bad")
     parser.add_argument("--build", type=Path, default=CHECKOUT, help="another checkout, or an unpacked tarball")
     older = parser.add_mutually_exclusive_group()
@@ -150,4 +164,7 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--skip-deletion", action="store_true", help="do not wait for an empty bucket at the end")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket even if the run passes")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.cloud != "s3" and (options.tls or options.erasure or options.break_tables):
+        parser.error("--tls, --erasure and --break-tables need --cloud s3")
+    return options

@@ -9,23 +9,23 @@ from history_check.cluster import Cluster
 from history_check.load.wire import Wire
 from history_check.record import NO_REPLY, Json
 
-BACKUP = "s3://vault/history"
 NOT_FINISHED_YET = 75
 
 
 class LocalVault:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._stores = (f"s3://vault/restored-{index}" for index in itertools.count())
+        self._backup = cluster.cloud.url("vault", "history")
+        self._stores = (cluster.cloud.url("vault", f"restored-{index}") for index in itertools.count())
         self._store = next(self._stores)
 
     def back_up(self, killed_after: float | None) -> Json:
         cluster = self._cluster
         source = [f"--store={cluster.store}", f"--endpoint={cluster.endpoints}"]
-        return self._run(["backup", *source, f"--to={BACKUP}", "--keep-runs=20s"], killed_after)
+        return self._run(["backup", *source, f"--to={self._backup}", "--keep-runs=20s"], killed_after)
 
     def restore(self, killed_after: float | None) -> Json:
-        return self._run(["restore", f"--from={BACKUP}", f"--store={self._store}"], killed_after)
+        return self._run(["restore", f"--from={self._backup}", f"--store={self._store}"], killed_after)
 
     @contextmanager
     def serving(self) -> Iterator[Wire]:

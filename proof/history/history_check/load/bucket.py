@@ -1,10 +1,25 @@
-"""Reaches the store, with the keys in the AWS_* variables and no others."""
+"""Reaches the store, with the keys and the endpoint in the variables and no others."""
 
 import os
+import time
 from typing import Any
 
 
 def iceberg_properties() -> dict[str, str] | None:
+    azure, key = os.environ.get("AZURE_STORAGE_SERVICE_ENDPOINT"), os.environ.get("AZURE_STORAGE_KEY")
+    if azure and key:
+        account = azure.rpartition("/")[2]
+        access = f"AccountName={account};AccountKey={key};BlobEndpoint={azure}"
+        return {"adls.connection-string": access, "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"}
+    s3 = _s3_properties()
+    google, token = os.environ.get("STORAGE_EMULATOR_HOST"), os.environ.get("GOOGLE_OAUTH_ACCESS_TOKEN")
+    if s3 and google and token:
+        expiry = str(int(time.time() + 86_400) * 1000)
+        return s3 | {"gcs.service.host": google, "gcs.oauth2.token": token, "gcs.oauth2.token-expires-at": expiry}
+    return s3
+
+
+def _s3_properties() -> dict[str, str] | None:
     variables = {
         "s3.access-key-id": "AWS_ACCESS_KEY_ID",
         "s3.secret-access-key": "AWS_SECRET_ACCESS_KEY",
@@ -54,7 +69,14 @@ def ruin_folder_of(location: str, properties: dict[str, str]) -> bool:
 def _open(location: str, properties: dict[str, str]) -> tuple[Any, str]:
     from pyiceberg.io.pyarrow import PyArrowFileIO
 
-    scheme, bucket, path = PyArrowFileIO.parse_location(location)
+    # The blob service has the same objects under both schemes, and lists them only in S3's way.
+    scheme, bucket, path = PyArrowFileIO.parse_location(location.replace("gs://", "s3://"))
+    if scheme == "abfss":
+        from adlfs import AzureBlobFileSystem
+        from pyarrow.fs import FSSpecHandler, PyFileSystem
+
+        blobs = AzureBlobFileSystem(connection_string=properties["adls.connection-string"], skip_instance_cache=True)
+        return PyFileSystem(FSSpecHandler(blobs)), bucket.partition("@")[0] + path.removeprefix(bucket)
     return PyArrowFileIO(properties).fs_by_scheme(scheme, bucket), path
 
 

@@ -27,6 +27,7 @@ class Client:
     def __init__(self, wire: Wire, recorder: Recorder) -> None:
         self.wire = wire
         self.recorder = recorder
+        self.leisure = 1.0  # how many times longer its pauses are, for a store that takes few requests
         self.stopping = threading.Event()
         self.carpool = Carpool(self._send_gathered)
         self._owners: dict[tuple[str, int], list[str]] = defaultdict(list)
@@ -34,7 +35,7 @@ class Client:
 
     def pause(self, most_seconds: float) -> bool:
         """Waits a random while, and says whether the load goes on."""
-        return not self.stopping.wait(random.uniform(0, most_seconds))
+        return not self.stopping.wait(random.uniform(0, most_seconds * self.leisure))
 
     def spawn(self, work: Callable[[], object]) -> threading.Thread:
         def guarded() -> None:

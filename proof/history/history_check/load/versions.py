@@ -17,6 +17,8 @@ Summarizer = Callable[[Any], list[list[int]]]  # of an Arrow table
 NEVER_SENT = {"long": 0, "string": "'never'", "date": "'2999-01-01'", "timestamp": "'2999-01-01T00:00:00'"}
 NEARLY = 1e-10  # a double can tell it from nothing beside the load's values, and a float cannot
 
+MISSING = ("RESOURCE_NOT_FOUND", "NO_SUCH_KEY", "BlobNotFound", "google::cloud::Status(NOT_FOUND")
+
 
 def _by_row(rows: Any) -> list[list[int]]:
     return summarize(rows.to_pylist())
@@ -139,6 +141,6 @@ def _failed(failure: Exception) -> Json:
 def _kind_of(failure: Exception) -> str:
     """Arrow raises OSError both for a store that fails and for a damaged file, so only the text tells them apart."""
     text = str(failure)
-    if isinstance(failure, FileNotFoundError) or "RESOURCE_NOT_FOUND" in text or "NO_SUCH_KEY" in text:
+    if isinstance(failure, FileNotFoundError) or any(code in text for code in MISSING):
         return "missing_file"
     return NO_REPLY if "AWS Error" in text else UNREADABLE

@@ -29,9 +29,7 @@ import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.catalog.CatalogApi;
-import io.tidewater.server.catalog.ReadSigner;
 import io.tidewater.server.console.Console;
-import io.tidewater.server.files.FileUrls;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;
@@ -69,15 +67,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,23 +126,17 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private static Storage openStore(ServerSettings settings, Deque<AutoCloseable> opened) {
-        CloudStore s3 = CloudStore.open(
+        CloudStore cloud = CloudStore.open(
                 settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
-        opened.push(s3);
-        Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
+        opened.push(cloud);
+        Bucket buckets = new ClusterBuckets(cloud.stripes(), cloud::beside)
                 .openOrCreate(settings.protocol().firstShards());
-        var endpoints = new Endpoints(s3.stripes(), s3::endpoint);
+        var endpoints = new Endpoints(cloud.stripes(), cloud::endpoint);
         endpoints.admit(settings.find(Options.BUCKET_MOVED).orElse(""));
         opened.push(endpoints.answerCalls());
-        s3.keepWarm();
+        cloud.keepWarm();
         return new Storage(
-                buckets,
-                s3.scheduler(NodeThreads::halt),
-                s3::endpoint,
-                endpoints.name(),
-                s3.region(),
-                s3::urlToRead,
-                s3::headersToRead);
+                buckets, cloud.scheduler(NodeThreads::halt), endpoints.name(), OutsideReaders.of(cloud, settings));
     }
 
     /** A node of a {@link ScratchCluster}. */
@@ -157,14 +145,7 @@ public final class NodeServer implements AutoCloseable {
                 settings,
                 settings.memory(),
                 new Exposure(settings),
-                new Storage(
-                        bucket,
-                        new ThreadScheduler("store", NodeThreads::halt),
-                        _ -> Optional.empty(),
-                        "memory",
-                        "none",
-                        null,
-                        null),
+                new Storage(bucket, new ThreadScheduler("store", NodeThreads::halt), "memory", OutsideReaders.NONE),
                 opened,
                 false,
                 new StartPhases()));
@@ -172,13 +153,7 @@ public final class NodeServer implements AutoCloseable {
 
     /** The buckets, the thread that owns their retries and hedges, and how outside readers reach them. */
     private record Storage(
-            Bucket bucket,
-            ExecutorScheduler scheduler,
-            IntFunction<Optional<URI>> endpoints,
-            String nameOfEndpoints,
-            String region,
-            @Nullable BiFunction<String, Duration, Optional<String>> signer,
-            @Nullable ReadSigner readSigner) {}
+            Bucket bucket, ExecutorScheduler scheduler, String nameOfEndpoints, OutsideReaders readers) {}
 
     private static NodeServer open(Function<Deque<AutoCloseable>, NodeServer> opening) {
         var opened = new ArrayDeque<AutoCloseable>();
@@ -221,7 +196,7 @@ public final class NodeServer implements AutoCloseable {
         // No thread of the node's may wait for the disk.
         var _ = writtenPositions.recalled();
         var peers = new PeerLinks(own(new HttpTransport(towardsPeers)), own(new HttpTransport(towardsPeers)));
-        var store = new RetryingStore(storage.bucket(), storeThread);
+        var store = new RetryingStore(storage.bucket(), storeThread, address);
         lake = new IcebergLake(
                 store,
                 threads.commits(),
@@ -279,14 +254,12 @@ public final class NodeServer implements AutoCloseable {
         metrics.watchCrossings(connect.jobsOfOtherZones()::bytes, connect.peersOfOtherZones()::bytes);
         listener.paceBy(connect::unansweredCalls, settings.protocol().gather());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
-        var urls = new FileUrls(
-                settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));
         var scans = new ScanApi(
                 client,
                 new PinnedVersions(client, store, lake),
                 lake,
                 generations,
-                urls,
+                storage.readers().urls(),
                 memory.pool(MemoryUse.SCANS),
                 threads.scans());
         gateway.answerScansWith(scans::answer);
@@ -305,9 +278,8 @@ public final class NodeServer implements AutoCloseable {
                         client,
                         lake,
                         store,
-                        storage.endpoints(),
-                        storage.region(),
-                        settings.get(Options.SIGNED_URLS) ? storage.readSigner() : null)
+                        storage.readers().settings(),
+                        storage.readers().signer())
                 .endpoints());
         endpoints.addAll(new MonitoringApi(
                         new Health(address, node::hasMetPeers, node::isCatchingUp, newcomer, System::nanoTime),

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -40,15 +41,13 @@ public final class BlockingBucket {
         return bucket;
     }
 
-    /** Its {@code s3://BUCKET/PREFIX/}. */
+    /** Such as {@code s3://BUCKET/PREFIX/}. */
     public String url() {
         return bucket.locationOf("");
     }
 
     public Optional<byte[]> get(String key) {
-        return ask(
-                "read it, which needs s3:GetObject, and s3:ListBucket to learn that a key is missing",
-                hedged(() -> bucket.get(key)));
+        return ask(rights -> "read it, which needs " + rights.read(), hedged(() -> bucket.get(key)));
     }
 
     /** After a failure it looks before it writes again, since some stores take only one write a second to a key. */
@@ -68,7 +67,7 @@ public final class BlockingBucket {
     }
 
     <T> T write(Supplier<CompletableFuture<T>> request) {
-        return ask("write to it, which needs s3:PutObject", request);
+        return ask(rights -> "write to it, which needs " + rights.write(), request);
     }
 
     /** The first page that is not empty. */
@@ -86,7 +85,7 @@ public final class BlockingBucket {
     }
 
     private Stream<Bucket.Page> pagesOf(String prefix, String startAfter) {
-        String aim = "list it, which needs s3:ListBucket";
+        Function<Rights, String> aim = rights -> "list it, which needs " + rights.list();
         return Stream.iterate(
                 ask(aim, hedged(() -> bucket.list(prefix, startAfter))),
                 Objects::nonNull,
@@ -94,7 +93,14 @@ public final class BlockingBucket {
     }
 
     public void delete(String... keys) {
-        ask("delete from it, which needs s3:DeleteObject", () -> bucket.delete(List.of(keys)));
+        ask(rights -> "delete from it, which needs " + rights.delete(), () -> bucket.delete(List.of(keys)));
+    }
+
+    /** Throws if the bucket is of a kind that must not be written to. */
+    public void requireSupportedKind() {
+        ask(_ -> "learn its kind", bucket::unsupportedKind).ifPresent(fault -> {
+            throw unfit(fault);
+        });
     }
 
     /** The refusal of a bucket that answers, and must not be used. */
@@ -124,7 +130,7 @@ public final class BlockingBucket {
         };
     }
 
-    private <T> T ask(String aim, Supplier<CompletableFuture<T>> request) {
+    private <T> T ask(Function<Rights, String> aim, Supplier<CompletableFuture<T>> request) {
         try {
             for (int attempt = 1; ; attempt++) {
                 CompletableFuture<T> reply = request.get();
@@ -144,8 +150,8 @@ public final class BlockingBucket {
         }
     }
 
-    private TidewaterException unusable(String aim, Throwable cause) {
-        String refused = cause instanceof RefusedException ? "cannot " + aim + ": " : "";
+    private TidewaterException unusable(Function<Rights, String> aim, Throwable cause) {
+        String refused = cause instanceof RefusedException ? "cannot " + aim.apply(bucket.rights()) + ": " : "";
         return new TidewaterException(
                 ErrorCode.UNAVAILABLE, "cannot use the store " + url() + ": " + refused + cause.getMessage(), cause);
     }

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Single requests to an S3-like store, without retries. Keys are relative to the store's prefix. A failed write may
+ * Single requests to an object store, without retries. Keys are relative to the store's prefix. A failed write may
  * have been stored, or may be stored later. Thread-safe; futures complete on any thread, or never. Cancelling
  * one abandons its request. A request that the store throttles fails with {@link ThrottledException}. A future
  * that is a {@link Transfer} is waited for as long as its bytes move.
@@ -30,7 +30,7 @@ public interface Bucket {
         return put(key, bytes);
     }
 
-    /** False when the store answers that the key exists (412). A 409 is a failure like any other. */
+    /** False when the store answers that the key exists. A conflict between two writes is a failure like any other. */
     CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes);
 
     /**
@@ -61,6 +61,16 @@ public interface Bucket {
     /** Whether the sockets have lately been unable to send uploads as fast as they came. */
     default boolean isLinkFull() {
         return false;
+    }
+
+    /** What this cloud calls the permissions that requests need. */
+    default Rights rights() {
+        return Rights.S3;
+    }
+
+    /** Why Tidewater cannot use a bucket of this kind, in words that follow its URL. It writes nothing. */
+    default CompletableFuture<Optional<String>> unsupportedKind() {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** The URL under which outside readers find the key. */

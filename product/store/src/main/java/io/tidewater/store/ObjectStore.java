@@ -87,6 +87,11 @@ public interface ObjectStore {
     /** Succeeds if that bucket takes one write and answers one read. */
     CompletableFuture<Void> probe(int stripe);
 
+    /** The key that this process writes when it probes that bucket. Whatever it holds means nothing. */
+    default String probeKey(int stripe) {
+        return Striping.PROBES + stripe;
+    }
+
     /** The request that has failed for longest, of those that were repeated since the last call. */
     default Optional<Refusal> takeRefusal() {
         return Optional.empty();

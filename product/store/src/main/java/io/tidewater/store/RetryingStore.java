@@ -29,8 +29,15 @@ public final class RetryingStore implements ObjectStore {
     private final Scheduler scheduler;
     private final Traffic traffic;
     private final Refusals refusals;
+    private final String nodeAddress;
 
     public RetryingStore(Bucket bucket, Scheduler scheduler) {
+        this(bucket, scheduler, "");
+    }
+
+    /** For the node at this address. */
+    public RetryingStore(Bucket bucket, Scheduler scheduler, String nodeAddress) {
+        this.nodeAddress = nodeAddress;
         this.bucket = bucket;
         this.scheduler = scheduler;
         this.traffic = new Traffic(bucket, scheduler);
@@ -236,8 +243,13 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
+    public String probeKey(int stripe) {
+        return Striping.probeOf(stripe, nodeAddress);
+    }
+
+    @Override
     public CompletableFuture<Void> probe(int stripe) {
-        String key = Striping.PROBES + stripe;
+        String key = probeKey(stripe);
         return Futures.allOf(
                 overwrite(key, new byte[0]), run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))));
     }

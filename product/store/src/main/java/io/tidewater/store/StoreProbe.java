@@ -62,14 +62,27 @@ public final class StoreProbe {
         return held.isPresent();
     }
 
-    /** Gives the bucket its place, or throws and says what is wrong with it. */
+    /** Gives the bucket its place, or throws and says what is wrong with it. A bucket that is refused is left as it was. */
     public static void check(BlockingBucket bucket, String place) {
-        if (!isPlaced(bucket, place)) {
-            bucket.putIfAbsent(KEY, place.getBytes(UTF_8));
-            if (!isPlaced(bucket, place)) {
-                throw bucket.unfit(FORGETFUL);
-            }
+        if (isPlaced(bucket, place)) {
+            test(bucket);
+            return;
         }
+        testBeforeFirstUse(bucket);
+        bucket.putIfAbsent(KEY, place.getBytes(UTF_8));
+        if (!isPlaced(bucket, place)) {
+            throw bucket.unfit(FORGETFUL);
+        }
+    }
+
+    /** Throws unless a node could use the bucket. It writes nothing until it knows that it can take that away again. */
+    public static void testBeforeFirstUse(BlockingBucket bucket) {
+        sideBySide(Stream.of(
+                () -> bucket.get(NEVER_WRITTEN), bucket::requireSupportedKind, () -> bucket.delete(NEVER_WRITTEN)));
+        test(bucket);
+    }
+
+    private static void test(BlockingBucket bucket) {
         if (!bucket.passedProbe) {
             // A node that lacked a permission would start, and then never take a shard over or never free any space.
             sideBySide(

@@ -1,5 +1,7 @@
 package io.tidewater.store;
 
+import java.util.HexFormat;
+
 /** Which keys a {@link StripedBucket} keeps together. Whoever names the keys decides, and every node must agree. */
 public interface Striping {
     /** With a bucket's number after it, the store's own key for learning whether that bucket works. */
@@ -16,6 +18,11 @@ public interface Striping {
             return false;
         }
     };
+
+    /** A node's own key for that, since some stores take only one write a second to a key. */
+    static String probeOf(int bucket, String nodeAddress) {
+        return PROBES + bucket + "-" + HexFormat.of().toHexDigits(nodeAddress.hashCode());
+    }
 
     /** The number of the key's bucket, in a cluster that began with {@code first} of them. */
     int stripeOf(String key, int first);

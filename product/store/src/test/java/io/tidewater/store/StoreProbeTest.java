@@ -60,7 +60,7 @@ class StoreProbeTest {
                 });
 
         assertThatThrownBy(() -> check(mislisting)).hasMessageContaining("does not list");
-        assertThat(new BlockingBucket(second).firstKeys("")).containsExactly("stripe");
+        assertThat(new BlockingBucket(second).firstKeys("")).isEmpty();
     }
 
     /** When a gateway that has no atomic write looks for the key. */
@@ -90,7 +90,7 @@ class StoreProbeTest {
         });
 
         assertThatThrownBy(() -> check(gateway)).hasMessageContaining("is not atomic");
-        assertThat(new BlockingBucket(second).firstKeys("")).containsExactly("stripe");
+        assertThat(new BlockingBucket(second).firstKeys("")).isEmpty();
     }
 
     @Test
@@ -167,6 +167,7 @@ class StoreProbeTest {
                                 : method.invoke(first, arguments));
 
         assertThatThrownBy(() -> check(limited)).hasMessageContainingAll(permission, "AccessDenied");
+        assertThat(new BlockingBucket(first).firstKeys("")).isEmpty();
     }
 
     private interface SlowPut {

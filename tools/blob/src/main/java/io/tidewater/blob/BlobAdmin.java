@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.blob.s3.SignatureV4;
-import io.tidewater.store.s3.SigningKey;
+import io.tidewater.store.http.Percent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -51,7 +51,7 @@ public final class BlobAdmin {
     }
 
     private byte[] send(String method, String route, String subject) {
-        URI uri = endpoint.resolve(AdminRoutes.PREFIX + route + SigningKey.encode(subject));
+        URI uri = endpoint.resolve(AdminRoutes.PREFIX + route + Percent.encode(subject));
         var request = HttpRequest.newBuilder(uri).timeout(TIMEOUT).method(method, HttpRequest.BodyPublishers.noBody());
         if (signature != null) {
             signature

@@ -2,6 +2,7 @@ package io.tidewater.blob;
 
 import io.tidewater.blob.Clients.CutOffException;
 import io.tidewater.blob.disk.ObjectDisk;
+import io.tidewater.blob.s3.GoogleApi;
 import io.tidewater.blob.s3.Operation;
 import io.tidewater.blob.s3.S3Api;
 import io.tidewater.blob.s3.S3Error;
@@ -21,10 +22,12 @@ final class BlobService {
 
     private static final Duration LOOK_TO_WRITE = Duration.ofMillis(200);
 
+    private final @Nullable String secretKey;
     private final @Nullable SignatureV4 signature;
     private final Clients clients = new Clients();
     private final Conditions conditions;
     private final S3Api api;
+    private final GoogleApi google;
     private final AdminRoutes admin;
 
     /** @param client null if neither the profile nor a cut applies */
@@ -35,25 +38,30 @@ final class BlobService {
     }
 
     BlobService(ObjectDisk disk, Profile profile, @Nullable String secretKey) {
+        this.secretKey = secretKey;
         signature = secretKey == null ? null : new SignatureV4(secretKey);
         conditions = new Conditions(profile);
         api = new S3Api(disk);
+        google = new GoogleApi(disk, api);
         admin = new AdminRoutes(disk, conditions, clients);
     }
 
     /** Gives the request its effect. The answer must then wait until it is due, and this service {@link #releases} it. */
     Answer answer(S3Request request, long arrivalNanos) throws IOException, InterruptedException, CutOffException {
-        authorize(request);
+        boolean forGoogle = GoogleApi.isAskedBy(request);
+        authorize(request, forGoogle);
         if (request.path().startsWith(AdminRoutes.PREFIX)) {
             return Answer.atOnce(admin.answer(request));
         }
-        String client = SignatureV4.accessKeyId(request);
+        String client = forGoogle ? GoogleApi.clientOf(request) : SignatureV4.accessKeyId(request);
         clients.stayUnheardIfCut(client);
-        String bucket = request.bucket();
-        Operation operation = profile() == Profile.NOT_ATOMIC ? receiveAfterALook(request) : api.receive(request);
+        String bucket = (forGoogle ? GoogleApi.plain(request) : request).bucket();
+        Operation operation = forGoogle
+                ? google.receive(request)
+                : profile() == Profile.NOT_ATOMIC ? receiveAfterALook(request) : api.receive(request);
         clients.countRequest(client, operation.verb());
         Conditions.Delayed outcome = conditions.run(bucket, operation, arrivalNanos);
-        if (outcome.reply().status() == 503) {
+        if (outcome.reply().status() == 503 || outcome.reply().status() == 429) {
             clients.countThrottled(client);
         }
         return new Answer(outcome.reply(), arrivalNanos + outcome.delayNanos(), client);
@@ -96,8 +104,10 @@ final class BlobService {
         clients.healAll();
     }
 
-    private void authorize(S3Request request) {
-        if (signature != null) {
+    private void authorize(S3Request request, boolean forGoogle) {
+        if (secretKey != null && forGoogle) {
+            GoogleApi.requireSecret(request, secretKey);
+        } else if (signature != null) {
             signature.verify(request, Instant.now());
         } else if (request.header("origin").isPresent()
                 || !LOCAL_HOST

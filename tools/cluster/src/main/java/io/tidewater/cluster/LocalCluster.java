@@ -63,6 +63,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public LocalCluster(ClusterOptions options) {
         this.options = options;
+        if (store().startsWith("abfss://") && givenEndpoint().isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "the blob service does not speak Azure's API: set endpoint to an emulator's URL, or to nothing for Azure itself");
+        }
         List<Integer> ports = options.port() == 0
                 ? Ports.free(options.nodes() + 1)
                 : IntStream.concat(IntStream.range(0, options.nodes()), IntStream.of(ClusterOptions.BLOB_PORT_OFFSET))
@@ -79,11 +84,16 @@ public final class LocalCluster implements AutoCloseable {
                 Jvm.nodeCommand(options.nodeBuild(), nodeJvmFlags(), Services.class.getName(), List.of("node"));
         for (int i = 0; i < options.nodes(); i++) {
             String name = "node-" + i;
-            Member node = new Member(name, ports.get(i), options.dir(), nodeCommand, storeVariables(name))
+            Member node = new Member(
+                            name,
+                            ports.get(i),
+                            options.dir(),
+                            nodeCommand,
+                            usesOwnStore() ? storeVariables(name) : usersAwsVariables())
                     .pinTo(cores.take(options.nodeCores()))
                     .set("store", store())
                     .set("endpoint", endpoint);
-            if (options.nodeBuild() == null) {
+            if (options.nodeBuild() == null && usesOwnStore()) {
                 node.trustItsEndpoint();
             }
             if (credentials != null) {
@@ -197,8 +207,12 @@ public final class LocalCluster implements AutoCloseable {
                 : HttpOptions.defaults().withToken(credentials.token()).withCaFile(credentials.certificate());
     }
 
-    /** {@link #STORE}, and then any further buckets. */
+    /** The one that the nodes' settings name, or else {@link #STORE} and any further buckets. */
     public String store() {
+        return options.nodeSettings().getOrDefault("store", ownStore());
+    }
+
+    private String ownStore() {
         return IntStream.range(0, options.buckets())
                 .mapToObj(i -> i == 0 ? STORE : "s3://" + BUCKET + "-" + i + "/dev")
                 .collect(Collectors.joining(","));
@@ -241,9 +255,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The variables with which commands and S3 clients find this cluster. */
     public Map<String, String> environment() {
-        var variables = new TreeMap<>(storeVariables("client"));
+        var variables = new TreeMap<>(usesOwnStore() ? storeVariables("client") : Map.of());
         variables.put("TIDEWATER_URL", String.join(",", urls()));
         variables.put("TIDEWATER_STORE", store());
+        givenEndpoint()
+                .filter(given -> !given.isEmpty())
+                .ifPresent(given -> variables.put("TIDEWATER_ENDPOINT", given));
         if (credentials != null) {
             variables.put("TIDEWATER_TOKEN", credentials.token());
             variables.put("TIDEWATER_CA_FILE", credentials.certificate().toString());
@@ -299,14 +316,35 @@ public final class LocalCluster implements AutoCloseable {
         return flags;
     }
 
+    private Optional<String> givenEndpoint() {
+        return Optional.ofNullable(options.nodeSettings().get("endpoint"));
+    }
+
+    /** Unless the settings name both a store and its endpoint, the nodes use the blob service. */
+    private boolean usesOwnStore() {
+        return givenEndpoint().isEmpty() || !options.nodeSettings().containsKey("store");
+    }
+
+    /** Members inherit the other clouds' variables by themselves. */
+    private static Map<String, String> usersAwsVariables() {
+        var variables = new TreeMap<>(System.getenv());
+        variables.keySet().removeIf(name -> !name.startsWith("AWS_"));
+        return variables;
+    }
+
     /** The blob service counts requests by access key id, and on loopback it checks no signature. */
     private Map<String, String> storeVariables(String accessKeyId) {
-        return Map.of(
+        var variables = new TreeMap<>(Map.of(
                 "AWS_ENDPOINT_URL", blob.url(),
                 "AWS_ACCESS_KEY_ID", accessKeyId,
                 "AWS_SECRET_ACCESS_KEY", "unused",
                 "AWS_REGION", "us-east-1",
-                "AWS_EC2_METADATA_DISABLED", "true");
+                "AWS_EC2_METADATA_DISABLED", "true"));
+        if (store().startsWith("gs://")) {
+            variables.put("STORAGE_EMULATOR_HOST", blob.url());
+            variables.put("GOOGLE_OAUTH_ACCESS_TOKEN", accessKeyId);
+        }
+        return variables;
     }
 
     /** Two blob services on one directory would each think that its conditional writes were atomic. */

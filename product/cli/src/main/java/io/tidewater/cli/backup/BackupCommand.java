@@ -41,7 +41,7 @@ public final class BackupCommand extends Action {
             names = "--to",
             required = true,
             paramLabel = "URL",
-            description = "The backup's s3://BUCKET/PREFIX: an empty one, or this cluster's last backup.")
+            description = "The backup's bucket and prefix, on any cloud: an empty one, or this cluster's last backup.")
     private String to = "";
 
     @Option(names = "--to-endpoint", paramLabel = "URL", description = "Its store, if that is not the cluster's.")
@@ -131,7 +131,7 @@ public final class BackupCommand extends Action {
         var policy = new Backup.Policy(trustsCopies, keepDropped, requireNonNullElse(keepRuns, keepDropped));
         return store.read(terminal, cluster -> {
             try (CloudStore s3 = CloudStore.openAs(
-                            profile, to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+                            profile, to, endpoint != null ? endpoint : store.endpointFor(to, terminal));
                     var job = new Job(terminal)) {
                 ObjectStore backup = job.reach(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);

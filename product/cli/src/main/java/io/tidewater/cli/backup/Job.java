@@ -43,7 +43,9 @@ final class Job implements AutoCloseable {
 
     /** The same for a bucket that is to be written, after a first request that tells a wrong name or key from an outage. */
     ObjectStore reach(Bucket bucket) {
-        new BlockingBucket(bucket).firstKeys(StoreProbe.KEY);
+        var blocking = new BlockingBucket(bucket);
+        blocking.requireSupportedKind();
+        blocking.firstKeys(StoreProbe.KEY);
         return storeOn(bucket);
     }
 

@@ -217,7 +217,7 @@ public final class RestoreCommand extends Action {
     }
 
     private CloudStore openOrigin(Terminal terminal) {
-        return CloudStore.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+        return CloudStore.openAs(profile, from, endpoint != null ? endpoint : store.endpointFor(from, terminal));
     }
 
     private Exit restoreCluster(Terminal terminal) {

@@ -24,13 +24,14 @@ public final class StoreFlags {
     @Option(
             names = "--store",
             paramLabel = "URL",
-            description = "The cluster's s3://BUCKET/PREFIX. Credentials come from the usual AWS_* variables.")
+            description =
+                    "The cluster's bucket and prefix, as its nodes were given them. Credentials come from the cloud's usual variables.")
     private @Nullable String store;
 
     @Option(
             names = "--endpoint",
             paramLabel = "URL",
-            description = "A store other than AWS S3. Or set TIDEWATER_ENDPOINT or AWS_ENDPOINT_URL.")
+            description = "The store, if it is not the cloud's own. Or set TIDEWATER_ENDPOINT.")
     private @Nullable String endpoint;
 
     public boolean given() {
@@ -55,17 +56,24 @@ public final class StoreFlags {
 
     /** The connections alone, which check nothing. */
     public CloudStore open(Terminal terminal) {
-        String url = store != null
-                ? store
-                : terminal.variable("TIDEWATER_STORE")
-                        .orElseThrow(() -> new ParameterException(
-                                command.commandLine(), "give --store s3://BUCKET/PREFIX, or set TIDEWATER_STORE"));
+        String url = url(terminal)
+                .orElseThrow(() -> new ParameterException(
+                        command.commandLine(), "give --store s3://BUCKET/PREFIX, or set TIDEWATER_STORE"));
         return CloudStore.open(url, endpoints(terminal).orElse(null));
     }
 
-    /** That of the cluster's first bucket, unless it is left to the AWS_* variables. */
-    public @Nullable String firstEndpoint(Terminal terminal) {
-        return endpoints(terminal).map(all -> all.split(",", -1)[0]).orElse(null);
+    /** That of the cluster's first bucket, unless it is left to the cloud's variables or cannot serve these other buckets. */
+    public @Nullable String endpointFor(String others, Terminal terminal) {
+        return endpoints(terminal)
+                .filter(_ -> url(terminal)
+                        .map(own -> CloudStore.shareEndpoint(own, others))
+                        .orElse(true))
+                .map(all -> all.split(",", -1)[0])
+                .orElse(null);
+    }
+
+    private Optional<String> url(Terminal terminal) {
+        return Optional.ofNullable(store).or(() -> terminal.variable("TIDEWATER_STORE"));
     }
 
     private Optional<String> endpoints(Terminal terminal) {

@@ -24,11 +24,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Groups the commands about a cluster's buckets. They go to the store, and need no node. */
-@Command(name = "bucket", header = "List and add buckets.", footer = "tidewater bucket list")
+@Command(name = "bucket", header = "List, test and add buckets.", footer = "tidewater bucket list")
 public final class BucketCommand implements Group {
     @Override
     public List<Class<?>> members() {
-        return List.of(ListBuckets.class, Add.class);
+        return List.of(ListBuckets.class, TestBucket.class, Add.class);
     }
 
     private static List<String> urlsOf(ObjectStore store) {
@@ -61,7 +61,7 @@ public final class BucketCommand implements Group {
                     + " and within about a minute its share of the logs.",
             footer = "tidewater bucket add s3://lake-2/prod --dry-run")
     static final class Add extends Action {
-        @Parameters(paramLabel = "URL", description = "The new s3://BUCKET/PREFIX.")
+        @Parameters(paramLabel = "URL", description = "The new bucket and prefix, such as s3://lake-2/prod.")
         private String url;
 
         @Mixin

@@ -24,7 +24,9 @@ import picocli.CommandLine.Option;
         header = "Run a cluster on this machine until interrupted.",
         description = {
             "The blob service and each node are separate processes, and one that dies is started again. DIR holds the"
-                    + " bucket, the pid and log files, and a file `env` to source in other shells."
+                    + " bucket, the pid and log files, and a file `env` to source in other shells.",
+            "With --set store=gs://BUCKET/PREFIX, the blob service stands in for Google Cloud Storage. If endpoint is set"
+                    + " too, the nodes use that store with your own credentials, and an empty endpoint means the cloud itself."
         },
         footer = {"tidewater dev", "tidewater dev --nodes 1 --dir /tmp/trial --port 7500 --blob-profile s3"})
 public final class DevCommand extends Action {

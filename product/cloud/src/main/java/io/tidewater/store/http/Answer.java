@@ -8,6 +8,7 @@ import io.tidewater.store.ThrottledException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -20,24 +21,42 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
  */
 public record Answer(int status, HttpHeaders headers, byte[] body) {
     public static final byte[] NO_BODY = {};
-    public static final String CHECKSUM = "x-amz-checksum-crc32c";
+
+    /** S3's and Google's code, and Azure's. */
+    private static final Set<String> MISSING = Set.of("NoSuchKey", "BlobNotFound");
 
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d{1,18})-(\\d{1,18})/(\\d{1,18}|\\*)");
 
-    /** Throws unless the store has kept a body with this CRC-32C. A success has nothing to say beyond its headers. */
-    public void expectStored(String checksum) throws IOException {
-        expectObject(200);
+    /**
+     * Throws unless the store has kept a body. A success has nothing to say beyond its headers.
+     *
+     * @param sameBytes whether the checksum that it gives, if any, is the one that was sent
+     */
+    public void expectStored(int success, boolean sameBytes) throws IOException {
+        expectObject(success);
         if (body.length > 0 && !new String(body, UTF_8).isBlank()) {
             throw failure("its answer to a write has a body");
         }
-        if (!headers.get(CHECKSUM, checksum).equals(checksum)) {
+        if (!sameBytes) {
             throw failure("it has other bytes than those sent");
         }
     }
 
+    /** For the deletion of one object, which may have been missing. */
+    boolean deleted() throws IOException {
+        if (status != 202 && status != 204 && !isMissing()) {
+            throw failure("it is not the answer to a deletion");
+        }
+        return true;
+    }
+
+    private boolean isMissing() {
+        return status == 404 && MISSING.contains(code());
+    }
+
     /** A missing bucket is a 404 too, and must not read as the end of a log. */
     public Optional<byte[]> object() throws IOException {
-        return isError(404, "NoSuchKey") ? Optional.empty() : Optional.of(expectObject(200));
+        return isMissing() ? Optional.empty() : Optional.of(expectObject(200));
     }
 
     /** Fewer bytes than were asked for only if the object ends there. */
@@ -50,6 +69,10 @@ public record Answer(int status, HttpHeaders headers, byte[] body) {
             return object();
         }
         expectObject(206);
+        // Azurite's answer for an empty object.
+        if (body.length == 0 && headers.get("content-range", "").endsWith("/0")) {
+            return Optional.of(NO_BODY);
+        }
         Matcher range = CONTENT_RANGE.matcher(headers.get("content-range", ""));
         long end = offset + body.length;
         if (!range.matches()
@@ -82,12 +105,14 @@ public record Answer(int status, HttpHeaders headers, byte[] body) {
         return body;
     }
 
-    private boolean isError(int errorStatus, String code) {
+    public boolean isError(int errorStatus, String code) {
         return status == errorStatus && code().equals(code);
     }
 
     private String code() {
-        return PlainError.codeOf(body).orElseGet(() -> text(xml(), "Code"));
+        return Optional.ofNullable(headers.get("x-ms-error-code"))
+                .or(() -> PlainError.codeOf(body))
+                .orElseGet(() -> text(xml(), "Code"));
     }
 
     /** The store's time, if it refused the request for being dated too far from that. */
@@ -118,7 +143,13 @@ public record Answer(int status, HttpHeaders headers, byte[] body) {
             throw new ThrottledException();
         }
         XmlElement error = xml();
-        var words = new StringBuilder("HTTP %d %s: %s".formatted(status, text(error, "Code"), text(error, "Message")));
+        String code = code();
+        var words = new StringBuilder(
+                "HTTP %d %s: %s".formatted(status, code, text(error, "Message").replace('\n', ' ')));
+        // Google's message is the same for every refusal.
+        if (!text(error, "Details").isEmpty()) {
+            words.append(' ').append(text(error, "Details"));
+        }
         if (status < 300) {
             words.append(" The answer proves nothing, since %s.".formatted(doubt));
         }
@@ -135,7 +166,6 @@ public record Answer(int status, HttpHeaders headers, byte[] body) {
         }
         // S3 gives a body that came too slowly a 400, and a race between conditional writes a 409.
         // A bucket that is full or shut is so for every node, like one that is down.
-        String code = text(error, "Code");
         boolean passing = status < 300
                 || status >= 500
                 || status == 408

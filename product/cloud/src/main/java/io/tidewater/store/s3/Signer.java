@@ -4,6 +4,7 @@ import static io.tidewater.store.s3.SigningKey.PAYLOAD_HEADER;
 import static io.tidewater.store.s3.SigningKey.UNSIGNED_PAYLOAD;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.tidewater.store.http.Percent;
 import io.tidewater.store.http.RequestHead;
 import java.time.Duration;
 import java.time.Instant;
@@ -84,8 +85,8 @@ final class Signer {
     String queryToRead(String host, String path, Duration life) {
         Stamp now = currentStamp();
         String credential = now.keyId() + "/" + now.key().scope();
-        String token = now.token() == null ? "" : "&X-Amz-Security-Token=" + SigningKey.encode(now.token());
-        String query = "X-Amz-Algorithm=" + SigningKey.ALGORITHM + "&X-Amz-Credential=" + SigningKey.encode(credential)
+        String token = now.token() == null ? "" : "&X-Amz-Security-Token=" + Percent.encode(now.token());
+        String query = "X-Amz-Algorithm=" + SigningKey.ALGORITHM + "&X-Amz-Credential=" + Percent.encode(credential)
                 + "&X-Amz-Date=" + now.time() + "&X-Amz-Expires=" + life.toSeconds() + token
                 + "&X-Amz-SignedHeaders=host";
         String canonical = String.join("\n", "GET", path, query, "host:" + host, "", "host", UNSIGNED_PAYLOAD);

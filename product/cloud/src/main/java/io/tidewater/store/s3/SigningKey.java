@@ -18,8 +18,6 @@ public final class SigningKey {
     public static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
-    private static final HexFormat ESCAPE = HexFormat.of().withUpperCase();
-
     private final String scope;
     private final Mac mac;
     private final MessageDigest sha256 = newSha256();
@@ -63,27 +61,5 @@ public final class SigningKey {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }
-    }
-
-    /** Percent-encoding as AWS defines it: everything but letters, digits and {@code -._~}. */
-    public static String encode(String text) {
-        return encodePath(text).replace("/", "%2F");
-    }
-
-    /** The same, but slashes stay. */
-    public static String encodePath(String path) {
-        var encoded = new StringBuilder(path.length() + 8);
-        for (byte each : path.getBytes(UTF_8)) {
-            if ((each >= 'a' && each <= 'z')
-                    || (each >= '-' && each <= '9')
-                    || (each >= 'A' && each <= 'Z')
-                    || each == '_'
-                    || each == '~') {
-                encoded.append((char) each);
-            } else {
-                ESCAPE.toHexDigits(encoded.append('%'), each);
-            }
-        }
-        return encoded.toString();
     }
 }

@@ -25,7 +25,9 @@ class CloudStoreTest {
         "s3://lake,s3://lake/k",
         "s3://lake/,s3://lake/k",
         "s3://lake/a/b,s3://lake/a/b/k",
-        "s3://lake/a/,s3://lake/a/k"
+        "s3://lake/a/,s3://lake/a/k",
+        "gs://my_lake/a,gs://my_lake/a/k",
+        "abfss://lake@acct.dfs.core.windows.net/a,abfss://lake@acct.dfs.core.windows.net/a/k"
     })
     void keysLieUnderThePrefix(String url, String location) {
         assertThat(StoreUrl.parse(url).locationOf("k")).isEqualTo(location);
@@ -33,10 +35,35 @@ class CloudStoreTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"", "lake", "s3://", "s3://Lake", "gs://lake", "s3://lake//a", "s3://lake/a/..", "s3://lake/a?b"
+            strings = {"", "lake", "s3://", "s3://Lake", "ftp://lake", "s3://lake//a", "s3://lake/a/..", "s3://lake/a?b"
             })
     void otherUrlsAreRefused(String url) {
         assertThatThrownBy(() -> StoreUrl.parse(url)).hasMessageContaining("s3://BUCKET/PREFIX");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "abfss://lake/a",
+                "abfss://lake@acct.blob.core.windows.net",
+                "abfss://lake@acct.dfs.core.windows.net?sig=hush",
+                "az://lake"
+            })
+    void aWrongUrlForAzureIsRefusedWithTheRightForm(String url) {
+        assertThatThrownBy(() -> StoreUrl.parse(url))
+                .hasMessageContaining("abfss://CONTAINER@ACCOUNT.dfs.core.windows.net/PREFIX")
+                .hasMessageNotContaining("hush");
+    }
+
+    @Test
+    void aClustersBucketsAreOfOneCloudAndAnEndpointServesOneAccount() {
+        try (var store = CloudStore.open("abfss://lake@one.dfs.core.windows.net", "http://127.0.0.1:1", "", "a2V5")) {
+            assertThat(store.beside("abfss://more@one.dfs.core.windows.net").locationOf("k"))
+                    .startsWith("abfss://more@one");
+            assertThatThrownBy(() -> store.beside("abfss://lake@two.dfs.core.windows.net"))
+                    .hasMessageContaining("another account");
+            assertThatThrownBy(() -> store.beside("gs://lake")).hasMessageContaining("different kinds of store");
+        }
     }
 
     @Test

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /** A store behind one name and four addresses, over TLS. Only Linux has more than one address on loopback. */
 @EnabledOnOs(OS.LINUX)
@@ -341,7 +342,8 @@ class FrontEndsTest {
     }
 
     private Bucket bucketAt(String name) {
-        var credentials = new FreshCredentials(() -> AwsBasicCredentials.create("id", "secret"), Duration.ofHours(1));
+        var credentials = new FreshCredentials<AwsCredentials>(
+                () -> AwsBasicCredentials.create("id", "secret"), Duration.ofHours(1));
         return new S3Bucket(S3Endpoint.of(urlOf(name)), StoreUrl.parse("s3://lake"), credentials, transport);
     }
 

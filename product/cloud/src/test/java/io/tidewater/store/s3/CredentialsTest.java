@@ -44,7 +44,7 @@ class CredentialsTest {
         var renewal = new CompletableFuture<String>();
         keys.add(CompletableFuture.completedFuture("old"));
         keys.add(renewal);
-        var credentials = new FreshCredentials(
+        var credentials = new FreshCredentials<>(
                 () -> AwsBasicCredentials.create(keys.remove().join(), "s"), Duration.ZERO);
 
         do {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.tidewater.store.http.Percent;
 import io.tidewater.store.http.RequestHead;
 import java.time.Clock;
 import java.time.Duration;
@@ -111,8 +112,8 @@ class SignerTest {
 
         RequestHead signed = signer.sign(
                 HttpMethod.PUT,
-                "/lake/" + SigningKey.encodePath(text),
-                "prefix=" + SigningKey.encode(text),
+                "/lake/" + Percent.encodePath(text),
+                "prefix=" + Percent.encode(text),
                 new TreeMap<>(Map.of("host", "store.test:9000", "if-none-match", "*")));
 
         assertThat(signed.target())

@@ -15,8 +15,8 @@ public record ShardStriping(boolean childrenApart) implements Striping {
     /** That of a new cluster. Opening the {@link ClusterFile} gives the store the cluster's own. */
     public static final Striping INSTANCE = new ShardStriping(true);
 
-    private static final Pattern NUMBERED =
-            Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + "|" + Keys.MIRRORS + ")(\\d{1,9})(?:/|$)");
+    private static final Pattern NUMBERED = Pattern.compile(
+            "(?:" + TableFolders.ALL + "\\w+-|" + PROBES + "|" + Keys.MIRRORS + ")(\\d{1,9})(?:/|$|-\\p{XDigit}{8}$)");
     private static final Pattern OF_A_SHARD =
             Pattern.compile("(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.DROPPED)
                     + ")(\\d{1,9})([ab]*)" + Keys.ANY_FOLDER);

@@ -10,12 +10,9 @@ import io.tidewater.server.http.Handler;
 import io.tidewater.server.http.HttpListener.Dialect;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.store.ObjectStore;
-import io.tidewater.store.cloud.CloudStore;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,35 +31,27 @@ public final class CatalogApi {
     private final Listings listings;
     private final RemoteSigning signing;
     private final LookUps lookUps;
-    private final Map<String, String> readerDefaults = new TreeMap<>();
+    private final Map<String, String> readerDefaults;
 
-    /** Readers are told the endpoint of each bucket, which is absent for AWS itself, and the region. Without a signer they must bring their own keys. */
+    /** Readers are told the settings with which they find each bucket. Without a signer they must bring their own keys. */
     public CatalogApi(
             ClientLogic client,
             IcebergLake lake,
             ObjectStore store,
-            IntFunction<Optional<URI>> endpoints,
-            String region,
+            IntFunction<Map<String, String>> readerSettings,
             @Nullable ReadSigner signer) {
         this.signing = new RemoteSigning(client, store, signer);
         this.listings = new Listings(client);
-        this.lookUps = new LookUps(client, lake, store, signing, bucket -> configOfTableIn(bucket, endpoints));
-        readerDefaults.put("client.region", region);
-        readerDefaults.putAll(settingsFor(endpoints.apply(0)));
+        this.lookUps =
+                new LookUps(client, lake, store, signing, bucket -> configOfTableIn(readerSettings.apply(bucket)));
+        this.readerDefaults = readerSettings.apply(0);
     }
 
     /** A table's settings override a reader's own, so it has some only if the defaults would lead elsewhere. */
-    private static Map<String, String> configOfTableIn(int bucket, IntFunction<Optional<URI>> endpoints) {
-        return endpoints.apply(bucket).equals(endpoints.apply(0)) ? Map.of() : settingsFor(endpoints.apply(bucket));
-    }
-
-    private static Map<String, String> settingsFor(Optional<URI> endpoint) {
-        return endpoint.map(url -> Map.of(
-                        "s3.endpoint",
-                        url.toString(),
-                        "s3.path-style-access",
-                        Boolean.toString(CloudStore.isPathStyle(url))))
-                .orElse(Map.of());
+    private Map<String, String> configOfTableIn(Map<String, String> bucket) {
+        var config = new TreeMap<>(bucket.equals(readerDefaults) ? Map.of() : bucket);
+        config.remove("client.region");
+        return config;
     }
 
     public List<Endpoint> endpoints() {

@@ -72,7 +72,7 @@ final class RemoteSigning {
         TableName table = LookUps.nameIn(exchange.parameters()).table();
         Request request = StrictReader.JSON.read(exchange.takeBody(), Request.class);
         if (signer == null) {
-            throw forbidden("this node signs nothing, since its signed-urls is false");
+            throw forbidden("this node signs nothing, since its signed-urls is false or its store is not S3");
         }
         if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
             throw forbidden("only GET and HEAD are signed");

@@ -101,9 +101,9 @@ public record Kind<T>(String unit, String expected, Function<String, T> parser, 
         return address;
     }
 
-    /** Settings are printed, logged and handed to readers, so a password must not ride in one. */
+    /** Settings are printed, logged and handed to readers, so a password must not ride in one. On Azure a container's name stands where a user's would. */
     private static String withoutPassword(String url) {
-        check(!url.contains("@"));
+        check(!url.replaceAll("abfss://[\\w-]+@", "").contains("@"));
         return url;
     }
 

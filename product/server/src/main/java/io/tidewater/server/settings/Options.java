@@ -19,14 +19,14 @@ public final class Options {
             "store",
             Kind.URL,
             "",
-            "Where the cluster lives, as s3://BUCKET/PREFIX, or several buckets with commas between. Required."
+            "Where the cluster lives, as s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or abfss://CONTAINER@ACCOUNT.dfs.core.windows.net/PREFIX, or several buckets with commas between. Required."
                     + " Nodes with the same store form one cluster.");
     public static final Setting<String> ENDPOINT = add(
             "endpoint",
             Kind.URL,
             "",
-            "The URL of a store other than AWS S3, addressed path-style; or one for each bucket."
-                    + " Unset, AWS_ENDPOINT_URL applies.");
+            "The URL of a store other than the cloud's own, addressed path-style; or one for each bucket."
+                    + " Unset, the cloud's variable applies, such as AWS_ENDPOINT_URL.");
     public static final Setting<String> BUCKET_MOVED = add(
             "bucket-moved",
             Kind.URL,

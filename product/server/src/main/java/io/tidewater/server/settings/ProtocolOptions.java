@@ -155,7 +155,7 @@ final class ProtocolOptions {
                     Kind.DURATION,
                     Settings::failureTimeout,
                     Settings.Builder::failureTimeout,
-                    "How long a node may show no sign of life before its shards are taken. A wrong guess costs a takeover, never a row."));
+                    "How long a node may show no sign of life before its shards are taken. A wrong guess costs a takeover, never a row. On Google Cloud Storage the default is 7s."));
 
     private ProtocolOptions() {}
 

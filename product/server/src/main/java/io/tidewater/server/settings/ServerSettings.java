@@ -50,7 +50,15 @@ public final class ServerSettings {
         }
         flags.forEach((key, value) -> settings.set(key, value, Source.FLAG, "--" + key));
         settings.find(Options.CONFIG).ifPresent(settings::readFile);
+        settings.fitDefaultsToStore();
         return settings;
+    }
+
+    /** A suspected node writes its heartbeat six times in each failure timeout, and Google takes one write a second to a key. */
+    private void fitDefaultsToStore() {
+        if (find(Options.STORE).filter(store -> store.startsWith("gs://")).isPresent()) {
+            set("failure-timeout", "7s", Source.DEFAULT, "the default on Google Cloud Storage");
+        }
     }
 
     /** The value of a setting that has a default or is required. */
@@ -133,7 +141,7 @@ public final class ServerSettings {
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw invalid(origin + " has a bad value: write " + kind.expected());
         }
-        if (source.compareTo(current.source()) > 0) {
+        if (source.compareTo(current.source()) >= 0) {
             values.put(key, new Effective(current.setting(), text.strip(), source));
         }
     }

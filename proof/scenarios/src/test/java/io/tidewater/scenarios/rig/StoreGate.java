@@ -64,6 +64,7 @@ public final class StoreGate implements AutoCloseable {
     private final List<Write> writes = new ArrayList<>();
     private Predicate<Request> holds = _ -> false;
     private volatile Predicate<Request> refuses = _ -> false;
+    private volatile Predicate<Request> throttles = _ -> false;
     private volatile boolean recording;
 
     StoreGate(String store) {
@@ -93,7 +94,13 @@ public final class StoreGate implements AutoCloseable {
         refuses = which;
     }
 
+    /** From now on answers exactly these requests with a 429. */
+    public void throttle(Predicate<Request> which) {
+        throttles = which;
+    }
+
     public void open() {
+        throttle(_ -> false);
         refuse(_ -> false);
         hold(_ -> false);
     }
@@ -121,6 +128,10 @@ public final class StoreGate implements AutoCloseable {
                     exchange.getRequestURI().getPath(),
                     exchange.getRequestBody().readAllBytes());
             awaitPassage(request);
+            if (throttles.test(request)) {
+                exchange.sendResponseHeaders(429, -1);
+                return;
+            }
             if (refuses.test(request)) {
                 exchange.sendResponseHeaders(403, ACCESS_DENIED.length);
                 exchange.getResponseBody().write(ACCESS_DENIED);

@@ -15,7 +15,9 @@ import io.tidewater.store.Striping;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,8 +78,13 @@ class RefusedWritesTest {
     @Test
     void whenEveryNodeIsRefusedNoneGivesWay() {
         var probes = new AtomicInteger();
+        var writers = new ConcurrentHashMap<String, Set<String>>();
         rig.gate().refuse(request -> {
-            probes.addAndGet(request.puts(Striping.PROBES) ? 1 : 0);
+            if (request.puts(Striping.PROBES)) {
+                probes.incrementAndGet();
+                writers.computeIfAbsent(request.path(), _ -> ConcurrentHashMap.newKeySet())
+                        .add(request.sender());
+            }
             return request.puts("");
         });
         var appended = CompletableFuture.runAsync(this::appendToAll);
@@ -87,6 +94,28 @@ class RefusedWritesTest {
             return probes.get() >= PROBES;
         });
         assertThat(appended).isNotDone();
+        assertThat(writers.values()).as("the writers of each probe").allMatch(nodes -> nodes.size() == 1);
+
+        rig.gate().open();
+        join(appended);
+        assertEachRowAppearsOnce();
+    }
+
+    @Test
+    void aThrottleIsNoEvidenceAgainstANode() {
+        Member throttled = rig.cluster().nodes().getFirst();
+        var probes = new AtomicInteger();
+        rig.gate().throttle(request -> {
+            boolean chosen = request.puts("") && request.sender().equals(throttled.name());
+            probes.addAndGet(chosen && request.puts(Striping.PROBES) ? 1 : 0);
+            return chosen;
+        });
+        var appended = CompletableFuture.runAsync(this::appendToAll);
+
+        until("it has failed many trials that its peers passed", () -> {
+            assertThat(statusOf(throttled).storeReachable()).isTrue();
+            return probes.get() >= PROBES / 2;
+        });
 
         rig.gate().open();
         join(appended);

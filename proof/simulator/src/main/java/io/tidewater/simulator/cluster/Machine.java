@@ -136,7 +136,8 @@ public final class Machine {
 
     private Node launch(Host process) {
         var store = WatchedStore.of(
-                new RetryingStore(cluster.store().seenFrom(process), process.newThread()), cluster.store()::wanted);
+                new RetryingStore(cluster.store().seenFrom(process), process.newThread(), address()),
+                cluster.store()::wanted);
         int cores = process.hardware().map(Hardware::cores).orElse(CORES);
         // The pools and their priorities are those of the server's NodeThreads.
         Function<Priority, Executor> pool = priority -> process.pool(cores, priority, cluster::taskTime);

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.blob.disk.KeyOrder;
 import io.tidewater.blob.disk.ObjectDisk;
 import io.tidewater.blob.disk.StoredObject;
-import io.tidewater.store.s3.SigningKey;
+import io.tidewater.store.http.Percent;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Optional;
@@ -30,7 +30,7 @@ final class Listing {
                 MOST_KEYS,
                 S3Request.number("max-keys", request.query().getOrDefault("max-keys", "1000"), 0, Integer.MAX_VALUE));
         boolean encoded = request.parameter("encoding-type").equals("url");
-        UnaryOperator<String> shown = encoded ? SigningKey::encodePath : key -> key;
+        UnaryOperator<String> shown = encoded ? Percent::encodePath : key -> key;
 
         Trail.listing(root + prefix);
         var xml = new Xml("ListBucketResult").add("Name", request.bucket()).add("Prefix", shown.apply(prefix));

@@ -2,7 +2,7 @@ package io.tidewater.blob.s3;
 
 import io.tidewater.blob.disk.ObjectDisk;
 import io.tidewater.blob.s3.Operation.Verb;
-import io.tidewater.store.s3.SigningKey;
+import io.tidewater.store.http.Percent;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +49,7 @@ public final class S3Api {
     public Operation receive(S3Request request) throws IOException {
         for (String parameter : request.query().keySet()) {
             if (!PARAMETERS.contains(parameter) && !parameter.startsWith("X-Amz-")) {
-                throw S3Error.unsupported("?" + SigningKey.encode(parameter));
+                throw S3Error.unsupported("?" + Percent.encode(parameter));
             }
         }
         if (request.header("x-amz-copy-source").isPresent()) {

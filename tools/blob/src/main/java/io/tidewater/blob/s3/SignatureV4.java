@@ -3,6 +3,7 @@ package io.tidewater.blob.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.tidewater.store.http.Percent;
 import io.tidewater.store.s3.SigningKey;
 import java.io.InputStream;
 import java.security.MessageDigest;
@@ -101,11 +102,11 @@ public final class SignatureV4 {
         String canonical = String.join(
                 "\n",
                 request.method(),
-                SigningKey.encodePath(request.path()),
+                Percent.encodePath(request.path()),
                 request.query().keySet().stream()
                         .filter(name -> !name.equals(IN_URL))
-                        .sorted(Comparator.comparing(SigningKey::encode))
-                        .map(name -> SigningKey.encode(name) + "=" + SigningKey.encode(request.parameter(name)))
+                        .sorted(Comparator.comparing(Percent::encode))
+                        .map(name -> Percent.encode(name) + "=" + Percent.encode(request.parameter(name)))
                         .collect(joining("&")),
                 signedHeaders.stream()
                         .map(name -> name + ":"

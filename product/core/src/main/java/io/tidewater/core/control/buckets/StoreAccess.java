@@ -12,6 +12,7 @@ import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.store.Refusal;
 import io.tidewater.store.Striping;
+import io.tidewater.store.ThrottledException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -160,9 +161,11 @@ public final class StoreAccess {
         }
     }
 
+    /** A throttle is about a key or a bucket, and may have been earned by the peer's own trial. */
     private void tryHere(Doubt doubt) {
         inTime(doubt, trials.run(doubt.trial))
-                .whenComplete((_, failure) -> weigh(doubt, failure == null ? null : describe(failure)));
+                .whenComplete((_, failure) ->
+                        weigh(doubt, failure == null || ThrottledException.caused(failure) ? null : describe(failure)));
     }
 
     private <T> CompletableFuture<T> inTime(Doubt doubt, CompletableFuture<T> trial) {

@@ -9,6 +9,7 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.Striping;
+import io.tidewater.store.ThrottledException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class StoreWaits {
         private long sentNanos;
         private long tookNanos = -1;
         private boolean underWay;
+        private boolean throttled;
 
         void repeat(Duration interval, int rests, Supplier<CompletableFuture<?>> request) {
             if (!underWay && (tookNanos < 0 || loop.nanoTime() - sentNanos >= (1 + rests) * interval.toNanos())) {
@@ -51,7 +53,11 @@ public final class StoreWaits {
                 loop.resume(loop.cancelAfter(interval.multipliedBy(2), request.get()))
                         .whenComplete((_, failure) -> {
                             underWay = false;
-                            tookNanos = failure == null ? loop.nanoTime() - sentNanos : 2 * interval.toNanos();
+                            // One throttle may only mean that another of this node's probes has just written the key.
+                            boolean excused = !throttled && ThrottledException.caused(failure);
+                            throttled = ThrottledException.caused(failure);
+                            tookNanos =
+                                    failure == null || excused ? loop.nanoTime() - sentNanos : 2 * interval.toNanos();
                         });
             }
         }

@@ -6,7 +6,6 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.UploadKey;
 import io.tidewater.store.ObjectStore;
-import io.tidewater.store.Striping;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Requests that change nothing, by which two nodes find out whether the store treats them alike. Runs on the loop. */
 public final class Trials {
@@ -47,9 +47,7 @@ public final class Trials {
         Optional<String> key = keyBeside(like);
         if (key.isEmpty()) {
             // The protocol lists its other folders, which must hold nothing foreign.
-            String probe =
-                    Striping.PROBES + store.buckets().numberOf(like.key()).orElse(0);
-            return store.overwrite(probe, zeros).thenRun(() -> store.overwrite(probe, new byte[0]));
+            return fill(store.probeKey(store.buckets().numberOf(like.key()).orElse(0)), zeros);
         }
         return write(key.get(), zeros);
     }
@@ -77,6 +75,12 @@ public final class Trials {
         return Arrays.equals(content, new byte[content.length]);
     }
 
+    /** The zeros go once the trials have ended. A second write at once would be one too many for some stores. */
+    private CompletableFuture<?> fill(String probe, byte[] zeros) {
+        replaceTimer(probe, loop.schedule(FIRST_REPEAT, () -> store.delete(List.of(probe))));
+        return store.overwrite(probe, zeros);
+    }
+
     private CompletableFuture<?> write(String key, byte[] zeros) {
         return store.overwrite(key, zeros).whenCompleteAsync((_, _) -> delete(key, FIRST_REPEAT), loop);
     }
@@ -92,9 +96,15 @@ public final class Trials {
     /** A write that failed, here or at the peer, may land yet, so the deletion is repeated ever more seldom. */
     private void delete(String key, Duration again) {
         store.delete(List.of(key));
-        Scheduler.Timer earlier = again.compareTo(LAST_REPEAT) > 0
-                ? deletions.remove(key)
-                : deletions.put(key, loop.schedule(again, () -> delete(key, again.multipliedBy(2))));
+        replaceTimer(
+                key,
+                again.compareTo(LAST_REPEAT) > 0
+                        ? null
+                        : loop.schedule(again, () -> delete(key, again.multipliedBy(2))));
+    }
+
+    private void replaceTimer(String key, Scheduler.@Nullable Timer next) {
+        Scheduler.Timer earlier = next == null ? deletions.remove(key) : deletions.put(key, next);
         if (earlier != null) {
             earlier.cancel();
         }

@@ -14,6 +14,7 @@ import io.tidewater.core.runtime.Copies;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.Striping;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -247,11 +248,11 @@ public final class Heartbeats {
                         .collect(Collectors.toCollection(TreeSet::new)));
     }
 
+    /** The node's probes go with them. */
     public CompletableFuture<Void> delete(String address) {
         return settle(IntStream.range(0, beatsTaken.length())
-                .mapToObj(bucket -> keyIn(bucket, address))
-                .filter(key -> !key.equals(unread))
-                .map(key -> store.delete(List.of(key)))
+                .filter(bucket -> !keyIn(bucket, address).equals(unread))
+                .mapToObj(bucket -> store.delete(List.of(keyIn(bucket, address), Striping.probeOf(bucket, address))))
                 .toList());
     }
 
