@@ -90,11 +90,10 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <!-- The SDK looks for this when a profile assumes a role, or a pod has a web identity. -->
+    <!-- For readers' keys. The SDK also looks for this when a profile assumes a role, or a pod has a web identity. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
-      <scope>runtime</scope>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>

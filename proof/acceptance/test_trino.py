@@ -71,11 +71,15 @@ def sql(cluster: DevCluster, tmp_path_factory: pytest.TempPathFactory) -> Iterat
 @contextmanager
 def start_trino(cluster: DevCluster, folder: Path, other: str) -> Iterator[Sql]:
     """`other` says where the catalog `results` keeps its tables."""
+    yield from trino_with(write_catalogs(cluster, folder, other), folder)
+
+
+def trino_with(catalogs: list[Path], folder: Path) -> Iterator[Sql]:
     jars = (FOLDER / "target/class-path").read_text()  # scripts/test fetches them
     java = Path(subprocess.check_output([ROOT / "scripts/find-jdk"], text=True).strip(), "bin/java")
     command = [java, *JAVA_FLAGS, f"-Djava.io.tmpdir={folder}", "-cp", jars, FOLDER / "Server.java"]
     with subprocess.Popen(
-        [str(word) for word in (*command, *write_catalogs(cluster, folder, other))],
+        [str(word) for word in (*command, *catalogs)],
         env=CLEAN_ENV | {"AWS_EC2_METADATA_DISABLED": "true"},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

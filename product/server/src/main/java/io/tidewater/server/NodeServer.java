@@ -129,14 +129,14 @@ public final class NodeServer implements AutoCloseable {
         CloudStore cloud = CloudStore.open(
                 settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
         opened.push(cloud);
+        OutsideReaders readers = OutsideReaders.of(cloud, settings);
         Bucket buckets = new ClusterBuckets(cloud.stripes(), cloud::beside)
                 .openOrCreate(settings.protocol().firstShards());
         var endpoints = new Endpoints(cloud.stripes(), cloud::endpoint);
         endpoints.admit(settings.find(Options.BUCKET_MOVED).orElse(""));
         opened.push(endpoints.answerCalls());
         cloud.keepWarm();
-        return new Storage(
-                buckets, cloud.scheduler(NodeThreads::halt), endpoints.name(), OutsideReaders.of(cloud, settings));
+        return new Storage(buckets, cloud.scheduler(NodeThreads::halt), endpoints.name(), readers);
     }
 
     /** A node of a {@link ScratchCluster}. */
@@ -279,7 +279,8 @@ public final class NodeServer implements AutoCloseable {
                         lake,
                         store,
                         storage.readers().settings(),
-                        storage.readers().signer())
+                        storage.readers().signer(),
+                        storage.readers().keys())
                 .endpoints());
         endpoints.addAll(new MonitoringApi(
                         new Health(address, node::hasMetPeers, node::isCatchingUp, newcomer, System::nanoTime),

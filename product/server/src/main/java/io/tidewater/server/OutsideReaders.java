@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.tidewater.server.catalog.KeySource;
 import io.tidewater.server.catalog.ReadSigner;
 import io.tidewater.server.files.FileUrls;
 import io.tidewater.server.settings.Options;
@@ -17,18 +18,26 @@ import org.jspecify.annotations.Nullable;
 record OutsideReaders(
         IntFunction<Map<String, String>> settings,
         FileUrls urls,
-        @Nullable ReadSigner signer) {
-    static final OutsideReaders NONE = new OutsideReaders(_ -> Map.of(), FileUrls.NONE, null);
+        @Nullable ReadSigner signer,
+        @Nullable KeySource keys) {
+    static final OutsideReaders NONE = new OutsideReaders(_ -> Map.of(), FileUrls.NONE, null, null);
 
+    /** Throws if the settings ask for what the store cannot give. It writes nothing. */
     static OutsideReaders of(CloudStore store, ServerSettings settings) {
+        KeySource keys = settings.find(Options.READER_ROLE)
+                .map(store::readerKeys)
+                .<KeySource>map(sources ->
+                        (bucket, purpose, folders) -> sources.apply(bucket).toRead(purpose, folders))
+                .orElse(null);
         if (!settings.get(Options.SIGNED_URLS)) {
-            return new OutsideReaders(store::readerSettings, FileUrls.NONE, null);
+            return new OutsideReaders(store::readerSettings, FileUrls.NONE, null, keys);
         }
         // Where the key must be fetched, it is then there for the first scan.
         var _ = store.signsUrls();
         return new OutsideReaders(
                 store::readerSettings,
                 new FileUrls(store::signsUrls, store::urlToRead, settings.get(Options.URL_LIFE)),
-                store.isOnS3() ? store::headersToRead : null);
+                store.isOnS3() ? store::headersToRead : null,
+                keys);
     }
 }

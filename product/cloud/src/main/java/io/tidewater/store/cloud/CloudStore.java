@@ -12,6 +12,7 @@ import io.tidewater.store.http.ObjectTransport;
 import io.tidewater.store.http.Provider;
 import io.tidewater.store.http.StoreUrl;
 import io.tidewater.store.http.StoreUrl.Cloud;
+import io.tidewater.store.s3.ReaderKeys;
 import io.tidewater.store.s3.S3Bucket;
 import io.tidewater.store.s3.S3Provider;
 import java.net.URI;
@@ -21,11 +22,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ public final class CloudStore implements AutoCloseable {
     private final ObjectTransport transport;
     private final List<HttpBucket> stripes = new ArrayList<>();
     private final Map<String, HttpBucket> opened = new ConcurrentHashMap<>();
+    private final Map<Optional<URI>, ReaderKeys> readerKeys = new ConcurrentHashMap<>();
 
     /**
      * Opens a {@link StoreUrl}, or several of one cloud separated by commas, with credentials from that cloud's standard variables
@@ -168,7 +172,7 @@ public final class CloudStore implements AutoCloseable {
                 .findFirst();
     }
 
-    /** Iceberg's readers ask for signatures, and take temporary keys for part of a bucket, only on S3. */
+    /** Iceberg's readers ask for signatures only on S3. */
     public boolean isOnS3() {
         return first.cloud() == Cloud.S3;
     }
@@ -181,6 +185,17 @@ public final class CloudStore implements AutoCloseable {
                         ? s3.headersToRead(method, url, location, covered).stream()
                         : Stream.empty())
                 .findFirst();
+    }
+
+    /** For each bucket's number, where readers' keys of this role come from. It blocks while it tries each endpoint's. */
+    public IntFunction<ReaderKeys> readerKeys(String role) {
+        for (HttpBucket bucket : stripes) {
+            if (!(bucket instanceof S3Bucket s3)) {
+                throw badSetting("reader-role needs a store on S3, and " + bucket.locationOf("") + " is not there");
+            }
+            readerKeys.computeIfAbsent(s3.endpoint(), _ -> s3.readerKeys(role, transport));
+        }
+        return bucket -> Objects.requireNonNull(readerKeys.get(endpoint(bucket)));
     }
 
     /**
@@ -234,6 +249,7 @@ public final class CloudStore implements AutoCloseable {
 
     @Override
     public void close() {
+        readerKeys.values().forEach(ReaderKeys::close);
         transport.close();
     }
 

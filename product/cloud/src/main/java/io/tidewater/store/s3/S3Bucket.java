@@ -40,6 +40,7 @@ public final class S3Bucket extends HttpBucket {
     private static final String CHECKSUM = "x-amz-checksum-crc32c";
 
     private final S3Endpoint endpoint;
+    private final FreshCredentials<AwsCredentials> credentials;
     private final Signer signer;
     private final SpentVersions versions = new SpentVersions(this::deleteVersion);
 
@@ -50,6 +51,7 @@ public final class S3Bucket extends HttpBucket {
             ObjectTransport transport) {
         super(url, endpoint.urlOf(url.bucket()), transport);
         this.endpoint = endpoint;
+        this.credentials = credentials;
         this.signer = new Signer(endpoint.region(), credentials::current, this::storesInstant);
     }
 
@@ -161,6 +163,18 @@ public final class S3Bucket extends HttpBucket {
             }
             return null;
         });
+    }
+
+    /** Keys of this role from this bucket's store. It blocks, and throws if the store refuses them or does not limit them. */
+    public ReaderKeys readerKeys(String role, ObjectTransport transport) {
+        var keys = new ReaderKeys(role, endpoint, credentials);
+        try {
+            keys.test(url, transport);
+        } catch (RuntimeException e) {
+            keys.close();
+            throw e;
+        }
+        return keys;
     }
 
     /** What another program must add to its request for the object at {@code location}, if {@code requested} is its URL. */

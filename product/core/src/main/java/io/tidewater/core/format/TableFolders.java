@@ -56,6 +56,11 @@ public record TableFolders(String stem) {
                 : Optional.empty();
     }
 
+    /** The folders that hold this key, if any table's do. */
+    public static Optional<TableFolders> holding(String key) {
+        return named(key.substring(0, Math.min(key.length(), STEM_LENGTH)));
+    }
+
     /** What an epoch's uploads into a folder start with. ClickHouse wants a metadata file's name to start with a number. */
     public static String uploadsIn(String folder, String uploadsOfEpoch) {
         int slash = uploadsOfEpoch.indexOf('/', Keys.UPLOADS.length());

@@ -30,20 +30,25 @@ public final class CatalogApi {
 
     private final Listings listings;
     private final RemoteSigning signing;
+    private final VendedCredentials vending;
+    private final boolean vends;
     private final LookUps lookUps;
     private final Map<String, String> readerDefaults;
 
-    /** Readers are told the settings with which they find each bucket. Without a signer they must bring their own keys. */
+    /** Readers are told the settings with which they find each bucket. Without a signer or a source of keys they must bring their own keys. */
     public CatalogApi(
             ClientLogic client,
             IcebergLake lake,
             ObjectStore store,
             IntFunction<Map<String, String>> readerSettings,
-            @Nullable ReadSigner signer) {
+            @Nullable ReadSigner signer,
+            @Nullable KeySource keys) {
         this.signing = new RemoteSigning(client, store, signer);
+        this.vending = new VendedCredentials(client, store, keys);
+        this.vends = keys != null;
         this.listings = new Listings(client);
-        this.lookUps =
-                new LookUps(client, lake, store, signing, bucket -> configOfTableIn(readerSettings.apply(bucket)));
+        this.lookUps = new LookUps(
+                client, lake, store, signing, vending, bucket -> configOfTableIn(readerSettings.apply(bucket)));
         this.readerDefaults = readerSettings.apply(0);
     }
 
@@ -73,7 +78,8 @@ public final class CatalogApi {
                 new Route("GET", "/namespaces/{namespace}/tables", listings::tables),
                 new Route("GET", table, exchange -> lookUps.load(exchange, fresh)),
                 new Route("HEAD", table, lookUps::exists),
-                new Route("POST", table + "/sign", signing::sign));
+                new Route("POST", table + "/sign", signing::sign),
+                new Route("GET", table + "/credentials", vending::renew));
     }
 
     /** A misspelt warehouse is refused, since falling back to the default would quietly serve older rows. */
@@ -92,6 +98,7 @@ public final class CatalogApi {
                 warehouse.equals(FRESH) ? Map.of("prefix", FRESH) : Map.of(),
                 "endpoints",
                 routes(false).stream()
+                        .filter(route -> vends || !route.path().endsWith("/credentials"))
                         .map(route -> route.method() + " /v1/{prefix}" + route.path())
                         .toList()));
     }

@@ -13,6 +13,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.Wire;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.history.ReaderLibrary;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -62,6 +64,7 @@ final class LookUps {
     private final IcebergLake lake;
     private final ObjectStore store;
     private final RemoteSigning signing;
+    private final VendedCredentials vending;
     private final PinnedVersions pinned;
     private final IntFunction<Map<String, String>> configByBucket;
 
@@ -70,9 +73,11 @@ final class LookUps {
             IcebergLake lake,
             ObjectStore store,
             RemoteSigning signing,
+            VendedCredentials vending,
             IntFunction<Map<String, String>> configByBucket) {
         this.configByBucket = configByBucket;
         this.signing = signing;
+        this.vending = vending;
         this.client = client;
         this.lake = lake;
         this.store = store;
@@ -159,7 +164,14 @@ final class LookUps {
         String location = store.locationOf(key);
         ObjectNode config = JsonNodeFactory.instance.objectNode();
         configByBucket.apply(store.buckets().numberOf(key).orElseThrow()).forEach(config::put);
-        new TreeMap<>(signing.configFor(exchange, nameIn(exchange.parameters()).table())).forEach(config::put);
+        TableName table = nameIn(exchange.parameters()).table();
+        // Some readers look for keys among the settings, and others in a list of their own.
+        Optional<VendedCredentials.Grant> grant = vending.forVersion(exchange, table, key);
+        grant.map(VendedCredentials.Grant::config)
+                .orElseGet(() -> new TreeMap<>(signing.configFor(exchange, table)))
+                .forEach(config::put);
+        String keys = grant.map(one -> ",\"storage-credentials\":" + Wire.JSON.valueToTree(List.of(one)))
+                .orElse("");
         ReaderLibrary reader = libraryOf(exchange);
         // A version never changes, and nor does the history that it is served with.
         String tag = "\""
@@ -169,8 +181,8 @@ final class LookUps {
             return new Answer(304, Answer.JSON, new byte[0]);
         }
         byte[] stored = metadata.get();
-        String head =
-                "{\"metadata-location\":" + TextNode.valueOf(location) + ",\"config\":" + config + ",\"metadata\":";
+        String head = "{\"metadata-location\":" + TextNode.valueOf(location) + ",\"config\":" + config + keys
+                + ",\"metadata\":";
         var parts = new ArrayList<>(List.of(head.getBytes(UTF_8)));
         boolean small = stored.length <= MetadataFiles.SMALL_BYTES;
         Budget.Share sending =

@@ -10,7 +10,6 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.store.ObjectStore;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,9 +44,7 @@ final class RemoteSigning {
 
     /** The settings that send a table's reader here, in Java's spelling and in PyIceberg's, if it asked for that. */
     Map<String, String> configFor(Exchange exchange, TableName table) {
-        String wanted = Objects.requireNonNullElse(exchange.header("X-Iceberg-Access-Delegation"), "");
-        if (signer == null
-                || Arrays.stream(wanted.split(",")).map(String::strip).noneMatch("remote-signing"::equals)) {
+        if (signer == null || !Delegation.REMOTE_SIGNING.isAskedBy(exchange)) {
             return Map.of();
         }
         String path = "v1/namespaces/" + table.namespace() + "/tables/" + table.name() + "/sign";

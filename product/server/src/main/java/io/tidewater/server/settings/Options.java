@@ -111,6 +111,11 @@ public final class Options {
             Kind.LIFE_OF_A_URL,
             "5m",
             "How long a signed URL reads its file, up to 7d. A client whose URL has expired asks for another.");
+    public static final Setting<String> READER_ROLE = add(
+            "reader-role",
+            Kind.TEXT,
+            "",
+            "The ARN of a role whose temporary keys the catalog gives to readers, limited to reading one table. Unset, it gives none.");
     public static final Setting<Duration> DRAIN_TIMEOUT = add(
             "drain-timeout",
             Kind.DURATION,
