@@ -154,4 +154,4 @@ def test_a_store_that_ignores_put_if_absent(frail: FrailCluster) -> None:
     frail.launch_nodes()
     assert all(node.wait(PATIENCE_S) != 0 for node in frail.nodes)
     assert "If-None-Match" in frail.log()
-    assert frail.keys("") == ["stripe"]
+    assert frail.keys("") == []

@@ -117,7 +117,7 @@ class BlobServerTest {
 
             assertThatThrownBy(() -> StoreProbe.check(bucket, StoreProbe.placeOf(0, 1)))
                     .hasMessageContaining("is not atomic");
-            assertThat(bucket.firstKeys("")).containsExactly("stripe");
+            assertThat(bucket.firstKeys("")).isEmpty();
         }
     }
 
