@@ -7,11 +7,11 @@ import java.util.stream.Stream;
  * To Tidewater, {@code AWS_ENDPOINT_URL} names the store. The SDK would also use it for the services that turn a pod's
  * token or a single sign-on into keys, and so would post that token to the store.
  */
-final class SignInServices {
+public final class SignInServices {
     private SignInServices() {}
 
     /** The SDK builds its own clients for those services, so only a property of the whole process reaches them. */
-    static void keepApartFromStore() {
+    public static void keepApartFromStore() {
         boolean named = Stream.of(
                         tokenService(),
                         setting("aws.endpointUrlSso", "AWS_ENDPOINT_URL_SSO"),
