@@ -10,7 +10,7 @@ import pytest
 import tidewater
 from tidewater import ErrorCode, TidewaterError
 
-from frail import FrailCluster
+from frail import FrailCluster, behave
 from harness import LAUNCHER, wait_until
 from releases import LAST, release
 from repairs import NO_PACKS, delete, post, shards_of, stop_nodes
@@ -178,6 +178,31 @@ def test_a_damaged_data_file_is_never_skipped(frail: FrailCluster) -> None:
     assert_holds(frail, dict.fromkeys(range(100), 1) | {7: 2})
 
 
+def test_every_merge_gets_a_version_unasked_and_one_made_with_no_node_resolves_keys_too(frail: FrailCluster) -> None:
+    frail.start_nodes("--merge-size=1B")
+    with connect(frail) as client:
+        client.create_table(TABLE, COLUMNS, key="id")
+        client.publish_every_merge(TABLE, False)
+        store(client, *({"id": key, "n": 1} for key in range(20)))
+        post(frail, f"{TABLE}/rows", b'{"id": 1, "n": 2}')
+        wait_until(lambda: client.table_stats(TABLE).activity.pending_rows == 0, "a version")
+
+        frail.proxy.mischief = lambda request: 500 if request.uploads(".metadata.json") else None
+        post(frail, f"{TABLE}/rows", b'{"id": 2, "n": 3}\n{"id": 3, "_delete": true}')
+        wait_until(lambda: frail.json("manifest", TABLE)["unmerged_rows"] == 0, "a merge")
+    frail.kill_nodes()
+    frail.proxy.mischief = behave
+
+    expected = {key: {1: 2, 2: 3}.get(key, 1) for key in range(20) if key != 3}
+    (found,) = frail.json("table", "locations")
+    assert "/offline/" in found["metadata_location"]
+    assert pairs(frail.read_receipt(found | {"snapshot_id": None})) == sorted(expected.items())
+    frail.run("verify")
+    frail.start_nodes()
+    frail.run("compact", TABLE)
+    assert_holds(frail, expected)
+
+
 def test_after_an_accepted_loss_keys_have_their_older_rows_and_followers_are_told(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
     with connect(frail) as client:
@@ -243,5 +268,5 @@ def test_no_table_is_left_without_its_key_before_the_cluster_is_upgraded(frail: 
     assert b"release 0.5" in frail.run("table", "create", TABLE, "--columns", COLUMNS, "--key", "id", expect=1).stderr
     with connect(frail) as client:
         with pytest.raises(TidewaterError, match=r"release 0\.5"):
-            client.create_table(TABLE, COLUMNS, key="id")
+            client.create_table(TABLE, {"id": "int64"}, key="id")
         assert client.list_tables() == []
