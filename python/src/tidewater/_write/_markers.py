@@ -24,6 +24,9 @@ def markers(table: Table, keys: Any) -> Rows:
         raise TidewaterError(ErrorCode.BAD_REQUEST, why)
     if _frames.is_frame_of("pandas", keys):
         return keys.assign(**{_DELETE: True})  # type: ignore[no-any-return]
+    names = table.key + ([table.version_column] if table.version_column else [])
+    if len(names) == 1 and _is_column_of_integers(keys):
+        keys = pa.table({names[0]: keys})
     if isinstance(keys, pa.Array | pa.ChunkedArray):
         keys = keys.to_pylist()
     elif _frames.is_frame_of("polars", keys) or (_frames.exports_arrow(keys) and not hasattr(keys, "to_list")):
@@ -32,8 +35,12 @@ def markers(table: Table, keys: Any) -> Rows:
         return rows.append_column(_DELETE, pa.repeat(True, rows.num_rows))  # type: ignore[no-any-return]
     if isinstance(keys, Mapping | str | bytes) or not isinstance(keys, Iterable):
         raise TypeError("delete_keys takes a frame or a list of keys: write [key]")
-    names = table.key + ([table.version_column] if table.version_column else [])
     return [_named(key, names) | {_DELETE: True} for key in keys]
+
+
+def _is_column_of_integers(keys: Any) -> bool:
+    """Those of NumPy or pandas, whose items would each need converting."""
+    return getattr(getattr(keys, "dtype", None), "kind", None) in ("i", "u") and keys.ndim == 1
 
 
 def _named(key: Any, names: list[str]) -> dict[str, Any]:
