@@ -81,8 +81,8 @@ def test_retention_takes_standing_rows_uncovers_no_older_one_and_ends_the_window
     frail.start_nodes("--sweep-interval=200ms")
     events = "shop.events"
     with connect(frail) as client:
-        for table, keep in (TABLE, "last"), (events, "first"):
-            client.create_table(table, COLUMNS, key="id", keep=keep)
+        client.create_table(TABLE, COLUMNS, key="id")
+        client.create_table(events, COLUMNS, key="id", keep="first")
         early = store(client, {"id": 1, "n": 1, "at": NOW}, {"id": 2, "n": 1, "at": OLD}, {"id": 3, "n": 1, "at": NOW})
         later = store(client, {"id": 1, "n": 2, "at": OLD}, {"id": 2, "n": 2, "at": NOW}, {"id": 3, "_delete": True})
         first = store(client, {"id": 1, "n": 1, "at": OLD}, {"id": 2, "n": 1, "at": NOW}, table=events)
@@ -90,7 +90,7 @@ def test_retention_takes_standing_rows_uncovers_no_older_one_and_ends_the_window
 
         for table in TABLE, events:
             client.set_retention(table, "at", timedelta(days=30))
-            wait_until(lambda table=table: client.scan(table).count() == 1, "the old rows to expire")
+        wait_until(lambda: client.scan(TABLE).count() == client.scan(events).count() == 1, "the old rows to expire")
         assert_holds(frail, {2: 2})
         assert_refused(client.checkpoint(TABLE), early)
         assert store(client, {"id": 1, "n": 3}).scan(since=later.position, changes=True).count() == 1

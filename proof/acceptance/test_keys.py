@@ -122,6 +122,7 @@ def test_stock_readers_find_one_row_for_each_key_and_cannot_follow_in_silence(
                 spark.read.option("start-snapshot-id", earlier).table(f"tw.{table.name}").count()
             with pytest.raises(Exception, match=f"{TRIPWIRE}|Delete files are currently not supported"):
                 spark.table(f"tw.{table.name}.changes").count()
+            assert spark._jvm
             loaded = spark._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(
                 spark._jsparkSession, f"tw.{table.name}"
             )

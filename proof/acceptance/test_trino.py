@@ -150,7 +150,7 @@ def test_removing_orphan_files_leaves_history_receipts_and_staged_parts(tw: Clie
 def test_a_table_with_a_key_has_one_row_for_each(tw: Client, sql: Sql, rule: dict[str, Any]) -> None:
     name = f"keyed.by_{next(iter(rule), 'order')}"
     tw.create_table(name, "id long, n long", key="id", **rule)
-    draw, standing = random.Random(name), {}
+    draw, standing = random.Random(name), dict[int, dict[str, int]]()
     for _ in range(5):
         rows = [{"id": draw.randrange(500), "n": draw.randrange(9)} for _ in range(300)]
         for row in rows:
