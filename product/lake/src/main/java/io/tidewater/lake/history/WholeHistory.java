@@ -10,7 +10,6 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
-import io.tidewater.lake.keys.KeyHistory;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.store.MissingObjectException;
 import java.io.ByteArrayOutputStream;
@@ -126,8 +125,7 @@ public final class WholeHistory {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
         TimeTravelGuard guard = reader == ReaderLibrary.PYICEBERG ? TimeTravelGuard.of(table) : TimeTravelGuard.NONE;
-        Snapshot tripwire = reader == ReaderLibrary.JAVA
-                        && KeyHistory.keyIn(table.properties()).isPresent()
+        Snapshot tripwire = reader == ReaderLibrary.JAVA && table.properties().containsKey(Metadata.PRIMARY_KEY)
                 ? table.snapshots().getLast().tripwire()
                 : null;
         var snapshots = new ArrayList<>(

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public record KeyHistory(long horizon, List<Mark> marks) {
 
-    private static final String KEY = "tidewater.primary-key";
+    private static final String KEY = Metadata.PRIMARY_KEY;
     private static final String HORIZON = "tidewater.horizon";
     private static final String MARKS = "tidewater.marker-times";
 
