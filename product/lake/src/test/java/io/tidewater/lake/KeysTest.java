@@ -88,6 +88,16 @@ class KeysTest {
         assertThat(pool.heldBytes()).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {90_000, 110_000})
+    void aRoundIsDueAtOnceWhenAThirdOfALargeTableIsSuperseded(int changed) {
+        for (int count : List.of(200_000, changed)) {
+            table.append(Rows.of(table.schema(), count, i -> Arrays.<Object>asList((long) i, 0L, null)));
+        }
+
+        assertThat(table.base.wantsMaintenance()).isEqualTo(changed > 100_000);
+    }
+
     @Test
     void aWarmCommitReadsNothing() {
         append("1=1", "2=1");

@@ -239,6 +239,7 @@ public final class Committer {
     private Version finishAppend(Commit commit, TableDefinition table, BaseTable parent, long nowMillis) {
         return commit.finish(parent.wantsMaintenance()
                 || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
+                || (table.primaryKey() != null && Policy.isWorn(commit.parentSummary()))
                 || history.isOverdue(commit.parent(), nowMillis));
     }
 

@@ -26,9 +26,6 @@ import org.apache.iceberg.DataFile;
 /** The {@link StandingRows} of a version of a table with a primary key. */
 final class KeyedRound implements StandingRows {
 
-    /** A file is rewritten once one in so many of its rows would be left behind. So a row is copied about twice for each change. */
-    private static final int WORN_DIVISOR = 3;
-
     /** Most commits write a delete file for each small file. Those requests cost more than copying so many bytes in every round. */
     private static final long ALWAYS_JOINED_BYTES = 1 << 20;
 

@@ -20,6 +20,9 @@ import org.apache.iceberg.DataFile;
  */
 public interface StandingRows {
 
+    /** A file is rewritten once one in so many of its rows would be left behind. So a row is copied about twice for each change. */
+    int WORN_DIVISOR = 3;
+
     StandingRows ALL = new StandingRows() {};
 
     /** The file's size in rows, as it counts when a round chooses which files to join. It reads nothing. */

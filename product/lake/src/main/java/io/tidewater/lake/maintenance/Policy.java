@@ -6,6 +6,7 @@ import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
+import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.keys.StandingRows;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.RawBytes;
@@ -35,6 +36,9 @@ public final class Policy {
 
     /** With a primary key, each small file costs every commit a scan and mostly a delete file, so they are joined sooner. */
     private static final int KEYED_COMMITS_PER_ROUND = 3;
+
+    /** Fewer superseded rows than this cost readers less than a round's requests would. */
+    private static final long WORN_ROWS = 100_000;
 
     /** A file of either size costs a reader far more to read than to open, and is left alone. */
     private static final long SMALL_BYTES = 16 << 20;
@@ -85,6 +89,16 @@ public final class Policy {
                 || hasWorkLeft(table, manifests)
                 || unsorted(table, manifests).stream().mapToLong(Manifest::rows).sum() >= UNSORTED_ROWS
                 || countFresh(ofBusiestSpec(manifests)) >= period;
+    }
+
+    /**
+     * Whether so much of a table with a primary key is superseded that its round should not wait for more commits. Three large ones could
+     * leave most of its rows dead.
+     */
+    public static boolean isWorn(Summary version) {
+        long superseded = version.hidden().superseded();
+        return superseded >= WORN_ROWS
+                && StandingRows.WORN_DIVISOR * superseded >= version.total().rows();
     }
 
     /** Whether a round is due whatever has been committed lately. */
