@@ -10,7 +10,7 @@ from ._errors import ErrorCode, TidewaterError
 from ._namespaces import Namespace
 from ._read._checkpoint import Progress, Ticket
 from ._read._results import CheckpointWork, Receipt, Scan
-from ._stats import Activity, Ranking, TableStats, Top
+from ._stats import Activity, NamespaceUsage, Ranking, TableStats, Top, Usage
 from ._tables import Retention, StreamState, Table
 from ._write._job import Job, JobOutput, JobState
 from ._write._stream import Stream
@@ -26,6 +26,7 @@ __all__ = [
     "JobOutput",
     "JobState",
     "Namespace",
+    "NamespaceUsage",
     "Progress",
     "Ranking",
     "Receipt",
@@ -40,6 +41,7 @@ __all__ = [
     "Top",
     "Transaction",
     "TransactionState",
+    "Usage",
     "checkpoint",
     "connect",
     "get",

@@ -22,7 +22,7 @@ from ._net._timing import together
 from ._net._token import Token
 from ._read._checkpoint import Checkpoints, Progress, Ticket
 from ._read._results import Receipt, Scan
-from ._stats import TableStats, Top
+from ._stats import TableStats, Top, Usage
 from ._tables import Retention, StreamState, Table, Tables, primary_key
 from ._values import _schema
 from ._values._fitting import ArrowStream, OnRejected, Rows, schema_of
@@ -410,6 +410,11 @@ class Client:
         """The busiest, slowest and stalest tables and namespaces, of one namespace or of all that may be read."""
         call = {"op": "top", "namespaces": None if namespace is None else [namespace], "limit": limit}
         return Top.from_reply(self._run(lambda router: router.call(call)))
+
+    def usage(self, namespace: str | None = None, *, days: int = 1) -> Usage:
+        """What one namespace, or each that may be read, holds now and has used on so many days in UTC, up to today."""
+        call = {"op": "usage", "namespaces": None if namespace is None else [namespace], "days": days}
+        return Usage.from_reply(self._run(lambda router: router.call(call)))
 
     def status(self) -> dict[str, Any]:
         return self._run(lambda router: router.call({"op": "status"}))

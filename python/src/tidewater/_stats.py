@@ -1,6 +1,6 @@
 """How large, busy and fresh tables are."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
@@ -74,3 +74,36 @@ class Top:
     @classmethod
     def from_reply(cls, reply: Message) -> Self:
         return cls(Ranking.from_reply(reply["tables"]), Ranking.from_reply(reply["namespaces"]), reply["unanswered"])
+
+
+@dataclass(frozen=True)
+class NamespaceUsage:
+    """What it holds now, and what it has used. `store_writes` and `store_reads` are the nodes' requests for it."""
+
+    name: str
+    tables: int
+    rows_held: int
+    bytes_held: int
+    rows_written: int
+    bytes_written: int
+    rows_read: int
+    store_writes: int
+    store_reads: int
+
+    @classmethod
+    def from_reply(cls, reply: Message) -> Self:
+        return cls(**{field.name: reply[field.name] for field in fields(cls)})
+
+
+@dataclass(frozen=True)
+class Usage:
+    """`unanswered` names the shards that did not answer in time, whose tables are left out of what is held."""
+
+    since: datetime
+    namespaces: list[NamespaceUsage]
+    unanswered: list[str]
+
+    @classmethod
+    def from_reply(cls, reply: Message) -> Self:
+        since = datetime.fromtimestamp(reply["since_millis"] / 1000, UTC)
+        return cls(since, [*mapped(NamespaceUsage.from_reply, reply["namespaces"])], reply["unanswered"])

@@ -13,7 +13,7 @@ ROUTES: Message = {"op": "routes", "doubted": [], "wait_millis": 0}
 # The namespace of the tables that keep jobs. Each is named for the namespace whose jobs it keeps.
 JOB_RECORDS = "_jobs"
 
-_FOR_ANY_NODE = ("routes", "status", "top", "convert_rows")
+_FOR_ANY_NODE = ("routes", "status", "top", "usage", "convert_rows")
 _RESULT_OF = {
     "create_table": "table",
     "describe_table": "table",
@@ -46,6 +46,7 @@ _RESULT_OF = {
     "status": "status",
     "table_stats": "stats",
     "top": "top",
+    "usage": "usage",
     "describe_namespace": "namespace",
     "limit_namespace": "namespace",
     "publish_every_merge": "namespace",

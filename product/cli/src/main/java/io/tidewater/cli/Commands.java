@@ -27,6 +27,7 @@ import io.tidewater.cli.operate.ManifestCommand;
 import io.tidewater.cli.operate.ShardCommand;
 import io.tidewater.cli.operate.StatusCommand;
 import io.tidewater.cli.operate.TopCommand;
+import io.tidewater.cli.operate.UsageCommand;
 import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
 import io.tidewater.cli.rows.DeleteCommand;
@@ -93,6 +94,7 @@ final class Commands implements Group {
                 CheckpointCommand.class,
                 StatusCommand.class,
                 TopCommand.class,
+                UsageCommand.class,
                 StreamCommand.class,
                 TransactionCommand.class,
                 JobCommand.class,

@@ -203,6 +203,11 @@ public final class Tidewater implements AutoCloseable {
         return await(async.tables().stats(TableName.parse(table)));
     }
 
+    /** What one namespace, or each that may be read, holds now and has used on so many days in UTC, of which today is the last. */
+    public Reply.Usage usage(@Nullable String namespace, int days) {
+        return await(async.router().ask(new Call.Usage(namespace == null ? null : List.of(namespace), days)));
+    }
+
     /** The busiest, slowest and stalest tables and namespaces, of one namespace or of all that may be read. */
     public Reply.Top top(@Nullable String namespace, int limit) {
         return await(async.router().ask(new Call.Top(namespace == null ? null : List.of(namespace), limit)));

@@ -10,6 +10,7 @@ import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.control.buckets.ClusterBuckets;
 import io.tidewater.core.control.buckets.Endpoints;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.memory.Budget;
 import io.tidewater.core.memory.MemoryUse;
 import io.tidewater.core.memory.NodeMemory;
@@ -19,6 +20,7 @@ import io.tidewater.core.pack.ReadBuffers;
 import io.tidewater.core.port.WrittenPositions;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.runtime.UsageMeter;
 import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.cache.DiskPackCache;
@@ -39,6 +41,7 @@ import io.tidewater.server.metrics.Health;
 import io.tidewater.server.metrics.Metrics;
 import io.tidewater.server.metrics.MonitoringApi;
 import io.tidewater.server.metrics.TableMetrics;
+import io.tidewater.server.metrics.UsageApi;
 import io.tidewater.server.scan.ScanApi;
 import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
@@ -225,9 +228,12 @@ public final class NodeServer implements AutoCloseable {
         lake.primaryKeys()
                 .spillTo(own(new KeyDisk(directory.resolve("keys"), () -> settings.get(Options.CACHE_SIZE) / 4)));
         node = new Node(address, settings.protocol(), memory, env);
+        UsageMeter usage = node.counters().usage();
+        store.meterWith((key, isWrite) -> usage.requested(TableFolders.stemOf(key), isWrite));
         phases.ended("wiring");
         node.start().join();
         phases.ended("joining");
+        node.keepUsage();
 
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
         var port = new Sessions.Port(
@@ -261,7 +267,8 @@ public final class NodeServer implements AutoCloseable {
                 generations,
                 storage.readers().urls(),
                 memory.pool(MemoryUse.SCANS),
-                threads.scans());
+                threads.scans(),
+                usage);
         gateway.answerScansWith(scans::answer);
         metrics.watch(scans.counts());
         endpoints.add(scans.endpoint());
@@ -289,6 +296,7 @@ public final class NodeServer implements AutoCloseable {
                         new TableMetrics(node),
                         storeThread)
                 .endpoints());
+        endpoints.addAll(new UsageApi(gateway::usage).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         var dispatch = new Dispatch(

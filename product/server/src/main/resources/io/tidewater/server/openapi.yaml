@@ -487,6 +487,32 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/TopReply'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/usage:
+    get:
+      operationId: usage
+      summary: Says what each namespace holds, and what it has used.
+      parameters:
+        - {name: namespace, in: query, schema: {type: string}}
+        - {name: days, in: query, schema: {type: integer, minimum: 1, maximum: 400, default: 1}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/UsageReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /metrics/usage:
+    get:
+      operationId: usageMetrics
+      summary: Gives the same in Prometheus's text format.
+      parameters:
+        - {name: namespace, in: query, schema: {type: string}}
+        - {name: days, in: query, schema: {type: integer, minimum: 1, maximum: 400, default: 1}}
+      responses:
+        '200':
+          description: Success
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Failure'}
   /metrics/tables:
     get:
       operationId: tableMetrics
@@ -723,6 +749,7 @@ components:
         - $ref: '#/components/schemas/StatusCall'
         - $ref: '#/components/schemas/TableStatsCall'
         - $ref: '#/components/schemas/TopCall'
+        - $ref: '#/components/schemas/UsageCall'
         - $ref: '#/components/schemas/SetDefaultRetentionCall'
         - $ref: '#/components/schemas/AdoptWritersCall'
         - $ref: '#/components/schemas/DescribeNamespaceCall'
@@ -815,6 +842,13 @@ components:
       properties:
         op: {const: table_stats}
         table: {$ref: '#/components/schemas/TableName'}
+    UsageCall:
+      type: object
+      required: [op, days]
+      properties:
+        op: {const: usage}
+        namespaces: {type: array, items: {type: string}, description: Absent for all that the token may read.}
+        days: {type: integer, format: int32, minimum: 1, maximum: 400, description: 'Days in UTC, of which today is the last.'}
     TopCall:
       type: object
       required: [op, limit]
@@ -1182,6 +1216,7 @@ components:
         - $ref: '#/components/schemas/RoutesReply'
         - $ref: '#/components/schemas/StatsReply'
         - $ref: '#/components/schemas/TopReply'
+        - $ref: '#/components/schemas/UsageReply'
         - $ref: '#/components/schemas/NamespaceReply'
         - $ref: '#/components/schemas/StatusReply'
     ErrorReply:
@@ -1217,6 +1252,27 @@ components:
         bytes: {type: integer, format: int64, description: The size of the base table's data files.}
         files: {type: integer, format: int64}
         activity: {$ref: '#/components/schemas/Activity'}
+    UsageReply:
+      type: object
+      required: [result, since_millis, namespaces, unanswered]
+      properties:
+        result: {const: usage}
+        since_millis: {type: integer, format: int64}
+        namespaces: {type: array, items: {$ref: '#/components/schemas/NamespaceUsage'}}
+        unanswered: {type: array, items: {type: string}, description: Shards whose tables are left out of what is held.}
+    NamespaceUsage:
+      type: object
+      required: [name, tables, rows_held, bytes_held, rows_written, bytes_written, rows_read, store_writes, store_reads]
+      properties:
+        name: {type: string, description: 'A namespace, or `(shared)` for the requests that serve all of them.'}
+        tables: {type: integer, format: int64}
+        rows_held: {type: integer, format: int64}
+        bytes_held: {type: integer, format: int64}
+        rows_written: {type: integer, format: int64}
+        bytes_written: {type: integer, format: int64}
+        rows_read: {type: integer, format: int64}
+        store_writes: {type: integer, format: int64}
+        store_reads: {type: integer, format: int64}
     TopReply:
       type: object
       required: [result, tables, namespaces, unanswered]

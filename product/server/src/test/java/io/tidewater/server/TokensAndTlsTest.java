@@ -256,8 +256,17 @@ class TokensAndTlsTest {
                 "an admin sees the table", () -> admin.get("/v1/top").text().contains("ads.secret"));
 
         assertThat(reader.get("/v1/top").ok().toString()).doesNotContain("ads");
-        for (String path :
-                List.of("/v1/top?namespace=ads", "/v1/tables/ads.secret/stats", "/metrics/tables?tables=ads.secret")) {
+        for (String path : List.of("/v1/usage", "/metrics/usage")) {
+            assertThat(admin.get(path).text()).contains("\"ads\"", "(shared)");
+            assertThat(reader.get(path).status()).isEqualTo(200);
+            assertThat(reader.get(path).text()).doesNotContain("\"ads\"", "(shared)");
+        }
+        for (String path : List.of(
+                "/v1/usage?namespace=ads",
+                "/metrics/usage?namespace=ads",
+                "/v1/top?namespace=ads",
+                "/v1/tables/ads.secret/stats",
+                "/metrics/tables?tables=ads.secret")) {
             assertThat(reader.get(path).code()).as(path).isEqualTo("forbidden");
         }
     }

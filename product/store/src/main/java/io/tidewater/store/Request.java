@@ -140,7 +140,7 @@ final class Request<T> {
         } else {
             traffic.hedges.incrementAndGet();
         }
-        traffic.countSent(purpose.verb);
+        traffic.countSent(purpose.verb, key);
         var attempt = new Attempt(now, lane);
         racing.add(attempt);
         Futures.watch(attempt.reply)

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -46,6 +47,11 @@ public final class RetryingStore implements ObjectStore {
 
     public StoreCounts counts() {
         return traffic.counts();
+    }
+
+    /** Tells {@code meter} the key of each attempt that stores charge for, and whether it has the price of a write, as a listing does. */
+    public void meterWith(BiConsumer<String, Boolean> meter) {
+        traffic.meter = meter;
     }
 
     @Override

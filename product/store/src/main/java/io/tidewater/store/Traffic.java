@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ final class Traffic {
 
     final Scheduler scheduler;
     final Buckets buckets;
+    volatile BiConsumer<String, Boolean> meter = (_, _) -> {};
     final AtomicLong hedges = new AtomicLong();
     final AtomicLong failures = new AtomicLong();
 
@@ -90,7 +92,10 @@ final class Traffic {
         return Duration.ofNanos(1000 * scheduler.random().nextLong(ceilingMicros / 2, ceilingMicros));
     }
 
-    void countSent(Verb verb) {
+    void countSent(Verb verb, String key) {
+        if (verb != Verb.DELETE) {
+            meter.accept(key, verb != Verb.GET);
+        }
         sent.incrementAndGet(verb.ordinal());
     }
 

@@ -800,6 +800,21 @@ public sealed interface Call<R extends Reply> {
         public static final int MAX_LIMIT = 100;
     }
 
+    /**
+     * Asks any node what each namespace holds, and what it has used.
+     *
+     * @param namespaces absent for all that the caller may read
+     * @param days how many days in UTC to add up, of which today is the last
+     */
+    @JsonTypeName("usage")
+    record Usage(@Nullable List<String> namespaces, int days) implements Call<Reply.Usage> {
+        public static final int MAX_DAYS = 400;
+    }
+
+    /** Asks a node for its part of a {@link Usage}. */
+    @JsonTypeName("measure_usage")
+    record MeasureUsage(@Nullable List<String> namespaces) implements Call<Reply.UsageMeasure>, BetweenNodes {}
+
     /** Splits the shard that holds {@code position}, unless {@code shard}, its name, shows that to be done already. */
     @JsonTypeName("split_shard")
     record SplitShard(long position, String shard) implements Routed<Reply.Done> {}

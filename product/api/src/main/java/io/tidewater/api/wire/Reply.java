@@ -15,6 +15,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.NamespaceUsage;
 import io.tidewater.api.table.Ranking;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
@@ -102,6 +103,25 @@ public sealed interface Reply {
     /** {@code unanswered} names the shards that did not answer in time, whose tables are left out. */
     @JsonTypeName("top")
     record Top(Ranking tables, Ranking namespaces, List<String> unanswered) implements Reply {}
+
+    /**
+     * What each namespace holds, and what it has used since the start of a day.
+     *
+     * @param namespaces in order of name. A caller who may read all of them also gets {@link NamespaceUsage#SHARED}
+     * @param unanswered the shards that did not answer in time, whose tables are left out of what is held
+     */
+    @JsonTypeName("usage")
+    record Usage(long sinceMillis, List<NamespaceUsage> namespaces, List<String> unanswered) implements Reply {}
+
+    /**
+     * One node's part of that.
+     *
+     * @param key that of the object in which it stores {@code used}, which may be out of date
+     * @param held by the name of each shard that it serves
+     */
+    @JsonTypeName("usage_measure")
+    record UsageMeasure(String key, List<NamespaceUsage> used, Map<String, List<NamespaceUsage>> held)
+            implements Reply {}
 
     /** {@code activity} leaves out the pending rows, since only the home knows which of them it has published. */
     @JsonTypeName("tablet_measure")

@@ -77,6 +77,10 @@ public final class Session implements AutoCloseable {
         return client.async().checkpoints();
     }
 
+    public CompletableFuture<Reply.Usage> usage(Call.Usage call) {
+        return client.async().router().ask(call);
+    }
+
     public CompletableFuture<Reply.Top> top(Call.Top call) {
         return client.async().router().ask(call);
     }

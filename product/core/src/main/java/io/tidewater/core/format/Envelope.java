@@ -34,6 +34,7 @@ public enum Envelope {
     FILE_LIST('D'),
     /** The index of a backup, and the runs of a backup or a restore. */
     BACKUP('B'),
+    USAGE('U'),
     TRASH_FATE('F'),
     TRASH('T');
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one table's files lie: a folder in each bucket that has been its own. That follows from its hash and the number
@@ -47,6 +48,11 @@ public record TableFolders(String stem) {
         return key.startsWith(ALL) && key.startsWith("-", STEM_LENGTH - 1) && key.startsWith("/", STEM_LENGTH + 1)
                 ? Character.digit(key.charAt(STEM_LENGTH), 10)
                 : -1;
+    }
+
+    /** That of the folders which a key or a prefix lies in, if they are a table's. */
+    public static @Nullable String stemOf(String key) {
+        return key.length() >= STEM_LENGTH && key.startsWith(ALL) ? key.substring(0, STEM_LENGTH) : null;
     }
 
     /** The folders that this garbage stands for, if it is a stem and not a key. */

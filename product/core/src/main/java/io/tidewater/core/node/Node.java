@@ -77,6 +77,7 @@ public final class Node {
     private final RouteFeed routes = new RouteFeed();
     private final Relaying relaying;
     private final Trials trials;
+    private final UsageBook usage;
     private final NodeServices services;
     private final Pools pools;
     private final Function<TabletRef, @Nullable KnownTablet> knownTablets;
@@ -101,6 +102,7 @@ public final class Node {
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
         this.relaying = new Relaying(address, routes, env.transport(), membership.handshake());
+        this.usage = new UsageBook(env, counters.usage(), this::run);
         this.trials = new Trials(env.store(), env.loop());
         routes.subscribe(() -> router.learn(routes.current()));
         env.transport().watch((_, health) -> {
@@ -302,7 +304,13 @@ public final class Node {
     public CompletableFuture<Void> drain() {
         return Futures.done()
                 .thenComposeAsync(_ -> started ? controller().drain() : Futures.done(), env.loop())
+                .thenComposeAsync(_ -> usage.close(), env.loop())
                 .thenCompose(_ -> membership.leave());
+    }
+
+    /** From now on the node stores what each namespace has used of it. */
+    public void keepUsage() {
+        env.loop().execute(usage::keep);
     }
 
     /**
@@ -385,6 +393,9 @@ public final class Node {
             case Call.GetStatus _ -> reply.complete(controller().clusterStatus());
             case Call.Top top ->
                 TopSurvey.of(routes.current().routes(), top, router, env.loop()).thenAccept(reply::complete);
+            case Call.Usage asked -> answer(UsageSurvey.of(asked, routes.current(), peers, env), reply);
+            case Call.MeasureUsage asked ->
+                answer(UsageSurvey.measure(asked, usage, controller().served(), env), reply);
             case Call.ConvertRows _ ->
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
@@ -408,6 +419,10 @@ public final class Node {
                 reply.complete(new Reply.Pong(status()));
             }
         }
+    }
+
+    private static void answer(CompletableFuture<Reply> outcome, CompletableFuture<Reply> reply) {
+        outcome.whenComplete((answer, failure) -> reply.complete(failure == null ? answer : Reply.Failure.of(failure)));
     }
 
     /** A client may be refused the routes, but this node's own feed would end for good. */

@@ -145,6 +145,10 @@ final class NodeController implements Claims.Listener {
         return routingTable;
     }
 
+    List<Shard> served() {
+        return claims.served();
+    }
+
     ShardRouter shardRouter() {
         return shardRouter;
     }

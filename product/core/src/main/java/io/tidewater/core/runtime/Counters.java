@@ -46,8 +46,13 @@ public final class Counters {
         }
     }
 
+    private final UsageMeter usage = new UsageMeter();
     private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
     private final AtomicLongArray phaseNanos = new AtomicLongArray(TakeoverPhase.values().length);
+
+    public UsageMeter usage() {
+        return usage;
+    }
 
     public void increment(Count count) {
         add(count, 1);

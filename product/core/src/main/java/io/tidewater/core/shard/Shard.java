@@ -4,6 +4,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.NamespaceRules;
+import io.tidewater.api.table.NamespaceUsage;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -35,6 +36,7 @@ import io.tidewater.core.shard.calls.NamespaceCalls;
 import io.tidewater.core.shard.calls.Posts;
 import io.tidewater.core.shard.calls.Replacer;
 import io.tidewater.core.shard.calls.Seals;
+import io.tidewater.core.shard.calls.ShardUsage;
 import io.tidewater.core.shard.calls.StatsCalls;
 import io.tidewater.core.shard.calls.StreamCalls;
 import io.tidewater.core.shard.calls.TableCalls;
@@ -107,6 +109,7 @@ public final class Shard {
     private final WriterAdoption adoption;
     private final CheckpointCalls checkpoints;
     private final StatsCalls stats;
+    private final ShardUsage usage;
     private final NamespaceCalls namespaces;
     private final Throttles throttles;
     private final Seals seals;
@@ -200,6 +203,7 @@ public final class Shard {
         checkpoints =
                 new CheckpointCalls(context, lookup, views, merger, publisher, demands, scrubber, maintainer, waits);
         stats = new StatsCalls(context, lookup, waits);
+        usage = new ShardUsage(context);
         namespaces = new NamespaceCalls(context);
         namespaces.start();
         twins.markEarlierTables();
@@ -214,6 +218,11 @@ public final class Shard {
                 roots,
                 pacer,
                 () -> env.loop().sleep(Replay.GRACE));
+    }
+
+    /** What these namespaces, or all, hold in this shard. */
+    public CompletableFuture<List<NamespaceUsage>> held(@Nullable Set<String> namespaces) {
+        return usage.held(namespaces);
     }
 
     public ShardId id() {

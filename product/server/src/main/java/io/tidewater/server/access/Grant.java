@@ -59,6 +59,11 @@ public record Grant(Map<String, Role> roles, String bearer) {
                     top.namespaces().forEach(namespace -> require(Role.READ, namespace));
                 }
             }
+            case Call.Usage usage -> {
+                if (usage.namespaces() != null) {
+                    usage.namespaces().forEach(namespace -> require(Role.READ, namespace));
+                }
+            }
             case Call.DescribeNamespace describe -> require(Role.READ, describe.namespace());
             case Call.SetDefaultRetention set -> require(Role.ADMIN, set.namespace());
             case Call.PublishEveryMerge set -> require(Role.ADMIN, set.namespace());

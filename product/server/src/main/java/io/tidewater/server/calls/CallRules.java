@@ -147,10 +147,11 @@ public final class CallRules {
             }
             case Call.Top top -> {
                 within("limit", top.limit(), 1, Call.Top.MAX_LIMIT);
-                if (top.namespaces() != null) {
-                    within("the length of namespaces", top.namespaces().size(), 1, MAX_PAGE);
-                    top.namespaces().forEach(TableName::requireNamespace);
-                }
+                namespaces(top.namespaces());
+            }
+            case Call.Usage usage -> {
+                within("days", usage.days(), 1, Call.Usage.MAX_DAYS);
+                namespaces(usage.namespaces());
             }
             case Call.SetDefaultRetention set -> {
                 TableName.requireNamespace(set.namespace());
@@ -366,5 +367,12 @@ public final class CallRules {
 
     private static TidewaterException bad(String message) {
         return new TidewaterException(ErrorCode.BAD_REQUEST, message);
+    }
+
+    private static void namespaces(@Nullable List<String> wanted) {
+        if (wanted != null) {
+            within("the length of namespaces", wanted.size(), 1, MAX_PAGE);
+            wanted.forEach(TableName::requireNamespace);
+        }
     }
 }

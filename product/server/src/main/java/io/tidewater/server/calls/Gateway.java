@@ -175,12 +175,23 @@ public final class Gateway {
         return checked(
                 call,
                 grant,
-                () -> node.handle(Visibility.narrow(call, grant)).thenApply(reply -> {
-                    if (reply instanceof Reply.Failure failure) {
-                        throw failure.toException();
-                    }
-                    return (Reply.Top) reply;
-                }));
+                () -> node.handle(Visibility.narrow(call, grant)).thenApply(reply -> (Reply.Top) unlessFailed(reply)));
+    }
+
+    /** The usage of the namespaces that the sender may read. */
+    public CompletableFuture<Reply.Usage> usage(Call.Usage call, Grant grant) {
+        return checked(
+                call,
+                grant,
+                () -> node.handle(Visibility.narrow(call, grant))
+                        .thenApply(reply -> (Reply.Usage) unlessFailed(reply)));
+    }
+
+    private static Reply unlessFailed(Reply reply) {
+        if (reply instanceof Reply.Failure failure) {
+            throw failure.toException();
+        }
+        return reply;
     }
 
     /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
@@ -195,6 +206,9 @@ public final class Gateway {
         if (call instanceof Call.ConvertRows rows) {
             return checked(
                     call, grant, () -> CompletableFuture.supplyAsync(() -> RowConverter.convert(rows), conversions));
+        }
+        if (call instanceof Call.Usage usage) {
+            return usage(usage, grant);
         }
         if (call instanceof Call.Top top) {
             return top(top, grant);

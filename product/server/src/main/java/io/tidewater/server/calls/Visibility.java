@@ -10,6 +10,7 @@ import io.tidewater.protocol.routing.Operation;
 import io.tidewater.server.access.Grant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts answers about the whole cluster down to what a token for some namespaces may see. */
 final class Visibility {
@@ -33,9 +34,15 @@ final class Visibility {
     }
 
     static Call.Top narrow(Call.Top call, Grant grant) {
-        return call.namespaces() != null || grant.seesEverything()
-                ? call
-                : new Call.Top(List.copyOf(grant.namespaces()), call.limit());
+        return new Call.Top(narrow(call.namespaces(), grant), call.limit());
+    }
+
+    static Call.Usage narrow(Call.Usage call, Grant grant) {
+        return new Call.Usage(narrow(call.namespaces(), grant), call.days());
+    }
+
+    private static @Nullable List<String> narrow(@Nullable List<String> asked, Grant grant) {
+        return asked != null || grant.seesEverything() ? asked : List.copyOf(grant.namespaces());
     }
 
     /** A shard's problem, its rewrites and a stall may name any table. */

@@ -16,7 +16,8 @@ public final class Console {
         }
         endpoints.add(file("/console/console.css", "console.css", "text/css"));
         endpoints.add(file("/console/icon.svg", "icon.svg", "image/svg+xml"));
-        for (String script : List.of("console.js", "nodes.js", "page.js", "plots.js", "tables.js", "top.js")) {
+        for (String script :
+                List.of("console.js", "nodes.js", "page.js", "plots.js", "tables.js", "top.js", "usage.js")) {
             endpoints.add(file("/console/" + script, script, "text/javascript"));
         }
         return endpoints;

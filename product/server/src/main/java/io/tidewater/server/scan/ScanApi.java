@@ -10,6 +10,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.ScanStream;
 import io.tidewater.core.memory.MemoryPool;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.runtime.UsageMeter;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.lake.IcebergLake;
@@ -59,11 +60,12 @@ public final class ScanApi {
             GenerationReader generations,
             FileUrls urls,
             MemoryPool memory,
-            Executor threads) {
+            Executor threads,
+            UsageMeter usage) {
         this.locator = new Locator(client, pinned, lake);
         this.urls = urls;
-        this.node =
-                new TableScan.Resources(lake, generations, threads, new ScanMemory(memory, PATIENCE), new ScanCounts());
+        this.node = new TableScan.Resources(
+                lake, generations, threads, new ScanMemory(memory, PATIENCE), new ScanCounts(), usage);
     }
 
     public Endpoint endpoint() {

@@ -9,8 +9,10 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.runtime.UsageMeter;
 import io.tidewater.core.scan.ChangeScans;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.scan.Handover;
@@ -46,7 +48,12 @@ final class TableScan {
 
     /** What all of a node's scans share. */
     record Resources(
-            IcebergLake lake, GenerationReader generations, Executor threads, ScanMemory memory, ScanCounts counts) {}
+            IcebergLake lake,
+            GenerationReader generations,
+            Executor threads,
+            ScanMemory memory,
+            ScanCounts counts,
+            UsageMeter usage) {}
 
     private record Fetch(Generation generation, CompletableFuture<UnmergedRows.Batches> batches) {}
 
@@ -71,6 +78,7 @@ final class TableScan {
         this.plan = plan;
         this.node = node;
         this.lease = lease;
+        node.usage.noteFolders(TableFolders.of(plan.table()).stem(), namespace());
         Schema all = plan.table().schema();
         this.schema = request.columns() == null ? all : all.select(request.columns());
         String where = request.filterIn(plan.table());
@@ -226,6 +234,10 @@ final class TableScan {
         lease.give(lease.held() - kept);
     }
 
+    private String namespace() {
+        return plan.table().name().namespace();
+    }
+
     private void deliver(RowBatch batch) {
         int from = (int) Math.min(batch.rowCount(), toSkip);
         int rows = (int) Math.min(batch.rowCount() - from, limit - delivered);
@@ -235,6 +247,7 @@ final class TableScan {
             if (rows > 0 && output != null) {
                 output.write(batch.slice(from, from + rows));
                 node.counts.decoded().add(rows);
+                node.usage.read(namespace(), rows);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -251,6 +264,7 @@ final class TableScan {
             if (rows > 0) {
                 Objects.requireNonNull(output).write(piece, passed + skipped, passed + skipped + rows);
                 (piece.content() instanceof Piece.Copied ? node.counts.copied() : node.counts.linked()).add(rows);
+                node.usage.read(namespace(), rows);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

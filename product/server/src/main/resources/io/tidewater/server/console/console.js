@@ -3,9 +3,11 @@ import { byId, get } from "./page.js";
 import { plots } from "./plots.js";
 import { listTables, showTable } from "./tables.js";
 import { showTop } from "./top.js";
+import { showUsage } from "./usage.js";
 
 const REFRESH_MILLIS = 2000;
 const TOP_MILLIS = 5000;
+const USAGE_MILLIS = 60000;
 const TYPING_MILLIS = 200;
 
 function verdict(look, text) {
@@ -46,5 +48,6 @@ window.onhashchange = showTable;
 
 repeat(refresh, REFRESH_MILLIS);
 repeat(showTop, TOP_MILLIS);
+repeat(showUsage, USAGE_MILLIS);
 listTables();
 showTable();

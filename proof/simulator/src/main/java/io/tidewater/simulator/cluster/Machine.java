@@ -118,6 +118,11 @@ public final class Machine {
         return binding.tablet(_ -> null) != null;
     }
 
+    /** Has this run of the node store its figures of usage, as the server does. */
+    public void keepUsage() {
+        node.keepUsage();
+    }
+
     /** From its next start it runs a release that knows levels up to this one. */
     public void install(int level) {
         newestLevel = level;

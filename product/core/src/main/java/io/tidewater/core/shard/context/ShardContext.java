@@ -60,8 +60,8 @@ public final class ShardContext {
             Supplier<Duration> gather) {
         this.state = state;
         this.log = new ShardLog(state, env, lossGuard, counters, settings.retention(), gather, settings.quietGather());
-        this.uploads = new Uploads(state, env.store());
         this.stagedLists = new StagedLists(env);
+        this.uploads = new Uploads(state, env.store(), counters.usage());
         this.env = env;
         this.lossGuard = lossGuard;
         this.settings = settings;

@@ -4,6 +4,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.runtime.UsageMeter;
 import io.tidewater.core.shard.state.ShardState;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.UploadLedger;
@@ -30,11 +31,13 @@ public final class Uploads {
     private final UploadLedger ledger;
     private final ShardState state;
     private final ObjectStore store;
+    private final UsageMeter usage;
     private final Set<Long> active = new HashSet<>();
     private final Map<Long, UploadId> open = new TreeMap<>();
     private long next;
 
-    public Uploads(ShardState state, ObjectStore store) {
+    public Uploads(ShardState state, ObjectStore store, UsageMeter usage) {
+        this.usage = usage;
         this.uploadsOfEpoch = Keys.uploadsOf(state.shard(), state.epoch());
         this.ledger = state.ledger();
         this.state = state;
@@ -62,6 +65,7 @@ public final class Uploads {
     /** A table does not move into an added bucket that is lost. One that is known to be there already waits for it. */
     private String folderOf(TableDefinition table) {
         var folders = TableFolders.of(table);
+        usage.noteFolders(folders.stem(), table.name().namespace());
         Buckets buckets = store.buckets();
         String current = folders.current(buckets);
         if (buckets.inUse() == buckets.first()) {

@@ -1,7 +1,9 @@
 package io.tidewater.core.shard.state;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The tablets that were written lately or have rows on their way to the base table, with their rates. It goes by the times in
@@ -11,18 +13,38 @@ public final class ActiveTablets {
     private static final long WINDOW_MILLIS = 30_000;
 
     private final List<Meter> meters = new ArrayList<>();
+    private final Map<String, Written> byNamespace = new HashMap<>();
+    private final List<Written> untaken = new ArrayList<>();
     private long prunedInWindow;
+
+    /** What a namespace has been given since that was last taken. Its tablets' meters point to it, so an append looks nothing up. */
+    private static final class Written {
+        final String namespace;
+        long rows;
+        long bytes;
+
+        Written(String namespace) {
+            this.namespace = namespace;
+        }
+    }
+
+    /** Told what a namespace has been given. */
+    public interface Taker {
+        void wrote(String namespace, long rows, long bytes);
+    }
 
     /** What one tablet was given in its latest window of time, and in the one before. */
     public static final class Meter {
         private final Tablet tablet;
+        private final Written ofNamespace;
         private long window;
         private long rows;
         private long bytes;
         private long rowsBefore;
         private long bytesBefore;
 
-        private Meter(Tablet tablet) {
+        private Meter(Tablet tablet, Written ofNamespace) {
+            this.ofNamespace = ofNamespace;
             this.tablet = tablet;
         }
 
@@ -62,6 +84,22 @@ public final class ActiveTablets {
         meter.rows += rows;
         meter.bytes += bytes;
         tablet.lastWriteMillis = atMillis;
+        Written written = meter.ofNamespace;
+        if (written.rows == 0 && rows > 0) {
+            untaken.add(written);
+        }
+        written.rows += rows;
+        written.bytes += bytes;
+    }
+
+    /** Tells of each namespace that has been given rows since the last call. */
+    public void takeWritten(Taker taker) {
+        for (Written written : untaken) {
+            taker.wrote(written.namespace, written.rows, written.bytes);
+            written.rows = 0;
+            written.bytes = 0;
+        }
+        untaken.clear();
     }
 
     /** For a tablet that comes from a snapshot. */
@@ -78,7 +116,8 @@ public final class ActiveTablets {
 
     private Meter include(Tablet tablet) {
         if (tablet.meter == null) {
-            tablet.meter = new Meter(tablet);
+            tablet.meter = new Meter(
+                    tablet, byNamespace.computeIfAbsent(tablet.ref().table().namespace(), Written::new));
             meters.add(tablet.meter);
         }
         return tablet.meter;
