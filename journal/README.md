@@ -218,10 +218,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Setting a rule to the value that it has counts as a change](decisions/server/setting-a-rule-always-counts.md)
 - [The quota of a tablet's state falls gradually](decisions/server/the-quota-falls-gradually.md)
 - [A job's upgrade is answered before the HTTP server sees it](decisions/server/upgrading-at-the-door.md)
+- [Usage is counted where it happens, and stored by each node](decisions/server/usage-by-namespace.md)
 
 ### Backups, restores and lost objects
 
 - [A backup keeps its earlier runs](decisions/repair/a-backup-keeps-its-earlier-runs.md)
+- [A backup follows by storing how each table differs](decisions/repair/a-backup-that-follows.md)
 - [A node takes a new endpoint only on proof, or on its operator's word](decisions/repair/a-new-endpoint-needs-proof.md)
 - [A restore owns its table until that is whole](decisions/repair/a-restore-owns-its-table.md)
 - [A restored table is created with all its schemas, and only a marked table is restored](decisions/repair/a-restored-table-is-born-with-its-history.md)

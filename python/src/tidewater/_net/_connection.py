@@ -134,6 +134,9 @@ class Connection:
         call = _Call(number, fields, asyncio.get_running_loop().create_future(), self._ticks)
         if not self._calls and self._pinged_at is None:
             self._heard_at = self._ticks
+            # A node that was left for being slow is pinged no more, so only this can clear its name.
+            if self._slow and fields["op"] == "routes":
+                self._ping()
         self._calls[number] = call
         self.used_at = now()
         call.reply.add_done_callback(partial(self._withdraw, call))

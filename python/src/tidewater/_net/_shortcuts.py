@@ -84,10 +84,10 @@ class Shortcuts:
         self._homeward_at = time + self._settle_after / 5
 
     def _turn_to(self, node: str) -> None:
-        if node in self._nodes.spares:
-            self._ask(node)
-        elif not self._relay_through(node):
+        if node not in self._nodes.established and node not in self._nodes.spares:
             self.dial(node)
+        elif not self._relay_through(node):
+            self._ask(node).add_done_callback(lambda _: self._relay_through(node))
 
     def bypass_relay(self, owner: str) -> None:
         """The relay may be cut from this owner."""

@@ -115,6 +115,10 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         usedNanos = links.loop.nanoTime();
         if (!isOwed()) {
             heardNanos = usedNanos;
+            // A node that was left for being slow is pinged no more, so only this can clear its name.
+            if (slow && call instanceof Call.GetRoutes) {
+                ping();
+            }
         }
         var outgoing = new Outgoing(this, nextId(), call, waiter, usedNanos);
         if (unanswered.isEmpty()) {

@@ -90,10 +90,10 @@ final class Shortcuts {
     }
 
     private void turnTo(String node) {
-        if (nodes.isSpare(node)) {
-            ask(node);
-        } else if (!dispatcher.relayThrough(node)) {
+        if (!nodes.isEstablished(node) && !nodes.isSpare(node)) {
             dial(node);
+        } else if (!dispatcher.relayThrough(node)) {
+            ask(node).thenRun(() -> dispatcher.relayThrough(node));
         }
     }
 

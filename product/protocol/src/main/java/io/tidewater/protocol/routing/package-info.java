@@ -71,7 +71,7 @@
  *   <li>While the relay is of its zone and prompt, appends for other zones go through it, even if their owner is connected.
  *       Such an owner is dialled only if the relay may be cut from it, and then becomes the relay.
  *   <li>If the relay is of another zone at the first write, or has been for 12 to 60 s, the client turns to a node of its own:
- *       the owner if that is one, and otherwise any.
+ *       the owner if that is one, and otherwise any. One that was left for being late is first asked for the routes, and pinged.
  * </ul>
  *
  * <h2>Load balancers and strangers</h2>

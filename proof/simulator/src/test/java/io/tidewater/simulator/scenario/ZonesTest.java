@@ -86,6 +86,27 @@ class ZonesTest {
     }
 
     @Test
+    void aJobComesBackToARelayThatWasSlow() {
+        begin(3);
+        List<Client.Writer> writers = writersIn(HOME);
+        writeFor(writers, 15);
+        Machine relay = machinesAtHome().getFirst();
+
+        sentTo.clear();
+        relay.pause();
+        CompletableFuture<?> stored = appendTo(writers);
+        story.pass(4);
+        relay.wake();
+        story.await(stored);
+        assertThat(sentTo).anyMatch(zone -> !zone.equals(HOME));
+
+        writeFor(writers, 130);
+        sentTo.clear();
+        writeFor(writers, 2);
+        assertThat(sentTo).containsOnly(HOME);
+    }
+
+    @Test
     void aJobGoesRoundARelayThatIsCutFromAnOwner() {
         begin(3);
         List<Client.Writer> writers = writersIn(HOME);
