@@ -25,7 +25,6 @@ import io.tidewater.core.runtime.TakeoverPhase;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
 import io.tidewater.core.shard.state.ShardState;
-import io.tidewater.core.shard.state.SlabPool;
 import io.tidewater.protocol.routing.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,7 +140,7 @@ final class Claims {
         this.map = map;
         this.membership = membership;
         this.replayMemory = new ReplayMemory(loop, pools.memoryFor(MemoryUse.REPLAYS));
-        this.replay = Shard.replay(node.env(), new SlabPool(node.settings().memoryBytes()), map.roots(), replayMemory);
+        this.replay = Shard.replay(node.env(), node.settings(), map.roots(), replayMemory);
         this.standby = new Standby(
                 mine.address(), node, map, membership, replay, pools.memoryFor(MemoryUse.STANDBY), this::isHurried);
         this.peers = peers;

@@ -23,7 +23,6 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.shard.Shard;
-import io.tidewater.core.shard.state.SlabPool;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -60,7 +59,7 @@ final class UpgradeFences {
         this.roots = roots;
         this.guard = new LossChecks(env, highWater);
         this.memory = new ReplayMemory(env.loop(), MemoryPool.of(settings.memoryBytes()));
-        this.replay = Shard.replay(env, new SlabPool(), roots, memory);
+        this.replay = Shard.replay(env, settings, roots, memory);
     }
 
     /** The old nodes' heartbeats name the shards that lie behind a damaged ancestor. */

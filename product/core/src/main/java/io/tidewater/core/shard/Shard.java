@@ -22,6 +22,7 @@ import io.tidewater.core.log.Takeover;
 import io.tidewater.core.runtime.Completion;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.shard.calls.AppendCalls;
 import io.tidewater.core.shard.calls.AppendStore;
 import io.tidewater.core.shard.calls.CaseTwins;
@@ -210,7 +211,8 @@ public final class Shard {
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */
-    public static Replay<ShardState> replay(Environment env, SlabPool slabs, int roots, Replay.Pacer pacer) {
+    public static Replay<ShardState> replay(Environment env, Settings settings, int roots, Replay.Pacer pacer) {
+        var slabs = new SlabPool(settings.memoryBytes());
         return new Replay<>(
                 saved -> new ShardState(saved, slabs),
                 env.store(),
