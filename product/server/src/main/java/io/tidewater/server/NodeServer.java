@@ -255,7 +255,11 @@ public final class NodeServer implements AutoCloseable {
         var connect = new ConnectApi(
                 gateway::serviceFor,
                 port,
-                loop -> node.relaying().on(loop, HttpTransport.lanesOn(loop, listener.channels(), towardsPeers)));
+                loop -> node.relaying()
+                        .on(
+                                loop,
+                                HttpTransport.lanesOn(loop, listener.channels(), towardsPeers),
+                                settings.protocol().gather()));
         endpoints.add(connect.inZone(settings.protocol().zone()).endpoint());
         metrics.watchCrossings(connect.jobsOfOtherZones()::bytes, connect.peersOfOtherZones()::bytes);
         listener.paceBy(connect::unansweredCalls, settings.protocol().gather());

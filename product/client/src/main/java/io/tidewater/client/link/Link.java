@@ -38,10 +38,14 @@ final class Link implements Dialer.Receiver, Credits.Writer {
     /** Four times the node's deadline, which a call may use once for credit and once for its reply. */
     private static final long LOST_AFTER_SECONDS = 4 * Deadlines.CALL.toSeconds();
 
+    /** With so many calls unanswered, the node's logs are being written all the time. */
+    private static final int CROWD_OF_CALLS = 16;
+
     private final Links links;
     private final String address;
     private final List<String> names = new ArrayList<>(2);
     private final Pipe pipe;
+    private final Flushes flushes;
     private final IdTable<Outgoing> unanswered = new IdTable<>();
 
     /** What was asked, and what the node told unasked, between its hello and its admission. */
@@ -70,7 +74,6 @@ final class Link implements Dialer.Receiver, Credits.Writer {
     private long usedNanos;
     private boolean slow;
     private boolean silent;
-    private boolean flushDue;
     private boolean closed;
 
     Link(Links links, String address, Dialer dialer) {
@@ -82,6 +85,7 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
         this.heardNanos = pingNanos + SILENT_NANOS;
         this.pipe = dialer.dial(Transport.addressOf(address), this);
+        this.flushes = new Flushes(links.loop, pipe);
         names.add(address);
     }
 
@@ -385,12 +389,24 @@ final class Link implements Dialer.Receiver, Credits.Writer {
     @Override
     public boolean write(Outgoing outgoing, Frame frame) {
         try {
-            write(frame);
+            if (frame instanceof Frame.Append && mayHold(outgoing)) {
+                pipe.write(frame);
+                flushes.within(links.batchPatience.get(), outgoing.rowBytes);
+            } else {
+                write(frame);
+            }
             return true;
         } catch (TidewaterException unencodable) {
             fail(outgoing, unencodable);
             return false;
         }
+    }
+
+    /** Only a stream's batch waits for its log's next write, and only if that log is busy. */
+    private boolean mayHold(Outgoing outgoing) {
+        return unanswered.size() >= CROWD_OF_CALLS
+                && outgoing.call instanceof Call.Append append
+                && append.purpose() == null;
     }
 
     @Override
@@ -399,16 +415,9 @@ final class Link implements Dialer.Receiver, Credits.Writer {
         links.loop.execute(outgoing::cancel);
     }
 
-    /** The frames of one turn of the loop leave together. At a crowded relay, those are all that one poll has brought. */
     private void write(Frame frame) {
         pipe.write(frame);
-        if (!flushDue) {
-            flushDue = true;
-            links.loop.execute(() -> {
-                flushDue = false;
-                pipe.flush();
-            });
-        }
+        flushes.soon();
     }
 
     private void report(Health health) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to each node that is used, however late it answers. It has no I/O of its own. Thread-safe. */
@@ -25,6 +26,7 @@ public final class Links implements Lanes, AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(250);
 
     final Scheduler loop;
+    Supplier<Duration> batchPatience = () -> Duration.ZERO;
 
     private final Dialer dialer;
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
@@ -69,6 +71,11 @@ public final class Links implements Lanes, AutoCloseable {
     public @Nullable Sent ask(String address, Call.Append stream, int bytes, Runnable granted, Waiter waiter) {
         Link link = linkFor(address, waiter);
         return link == null ? null : link.askForRoom(stream, bytes, granted, waiter);
+    }
+
+    @Override
+    public void holdBatchesFor(Supplier<Duration> patience) {
+        batchPatience = patience;
     }
 
     @Override

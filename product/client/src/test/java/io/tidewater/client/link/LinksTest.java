@@ -42,6 +42,7 @@ class LinksTest {
     private static final class Socket implements Pipe {
         final Dialer.Receiver receiver;
         final List<Frame> sent = new ArrayList<>();
+        int flushed;
 
         Socket(Dialer.Receiver receiver) {
             this.receiver = receiver;
@@ -65,7 +66,9 @@ class LinksTest {
         }
 
         @Override
-        public void flush() {}
+        public void flush() {
+            flushed = sent.size();
+        }
 
         @Override
         public void close() {}
@@ -87,6 +90,34 @@ class LinksTest {
                 .filteredOn(Frame.Append.class::isInstance)
                 .extracting(frame -> ((Frame.Append) frame).stream())
                 .containsExactly(0, 1);
+    }
+
+    @Test
+    void aBusyRelayHoldsBatchesUntilTheirTimeOrAnyOtherFrame() {
+        links.holdBatchesFor(() -> Duration.ofMillis(80));
+        for (int few = 1; few < 16; few++) {
+            append("job", 1);
+            assertThat(socket().flushed)
+                    .as("while few are under way")
+                    .isEqualTo(socket().sent.size());
+        }
+        int before = socket().flushed;
+        append("job", 1);
+        clock.runFor(Duration.ofMillis(50));
+        append("job", 1);
+        clock.runFor(Duration.ofMillis(29));
+        assertThat(socket().flushed).isEqualTo(before);
+        clock.runFor(Duration.ofMillis(1));
+        assertThat(socket().flushed).isEqualTo(before + 2);
+
+        append("job", 1);
+        links.send("a", List.of(new Call.GetStatus()));
+        clock.runFor(Duration.ZERO);
+        assertThat(socket().flushed).isEqualTo(before + 4);
+
+        socket().say(new Frame.Allowance(1 << 20));
+        append("job", 32 << 10);
+        assertThat(socket().flushed).as("a full message").isEqualTo(before + 5);
     }
 
     @Test

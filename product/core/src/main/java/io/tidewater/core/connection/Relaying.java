@@ -2,9 +2,11 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.runtime.AppendPacer;
 import io.tidewater.protocol.routing.Admission;
 import io.tidewater.protocol.routing.Lanes;
 import io.tidewater.protocol.routing.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,12 @@ public final class Relaying {
     public Relay on(Scheduler loop, Lanes lanes) {
         lanes.admitBy(admission);
         return new Relay(this, loop, lanes, peers);
+    }
+
+    /** The same for a thread whose sockets are polled by the logs' beat. */
+    public Relay on(Scheduler loop, Lanes lanes, Duration beat) {
+        lanes.holdBatchesFor(() -> AppendPacer.relayHold(beat, loop.wallMillis()));
+        return on(loop, lanes);
     }
 
     public PeerWaits waits() {

@@ -25,6 +25,9 @@ public final class AppendPacer {
     /** The last poll but one leaves this long for a relay to pass its appends on, so that their owner reads them in the last. */
     private static final long RELAY_LEAD_NANOS = 4_000_000;
 
+    /** Relays send what they have held this long before a write, so that owners have checked it before their last two polls. */
+    private static final long RELEASE_LEAD_NANOS = 45_000_000;
+
     /** The last poll before a write leaves this long for checking rows. */
     private static final long POLL_LEAD_MILLIS = 5;
 
@@ -62,6 +65,11 @@ public final class AppendPacer {
         long toLast = nanosToWrite(beat, wallMillis + POLL_LEAD_MILLIS);
         long toRelays = toLast - RELAY_LEAD_NANOS;
         return toRelays <= 0 ? toLast : toRelays / Math.ceilDiv(toRelays, LONGEST_POLL_GAP_NANOS);
+    }
+
+    /** How long a relay may hold a batch that it has just read. Its owner would not write it any sooner. */
+    public static Duration relayHold(Duration beat, long wallMillis) {
+        return Duration.ofNanos(Math.max(0, nanosToWrite(beat, wallMillis) - RELEASE_LEAD_NANOS));
     }
 
     /** Whether the loop should go on looking into its inbox at intervals. */

@@ -4,6 +4,8 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ public interface Lanes extends Transport {
         /** Sends the rows for which {@link #ask} has got room. The arguments are those of {@link #send}. */
         void deliver(Call.Append head, ByteBuffer rows);
     }
+
+    /** Names what says how long a stream's batch that is sent now may wait for others to share a busy connection's write. */
+    void holdBatchesFor(Supplier<Duration> patience);
 
     /**
      * Gives null if the waiter has been failed at once.

@@ -86,7 +86,8 @@ final class BareNode {
         var connect = new ConnectApi(
                 (_, relay, peer) -> new Shards(relay, peer != null),
                 new Sessions.Port(address(), routes, budget, budget, Runnable::run, Sessions.ALLOWANCE_BYTES),
-                thread -> relaying.on(thread, HttpTransport.lanesOn(thread, listener.channels(), () -> towardsPeers)));
+                thread -> relaying.on(
+                        thread, HttpTransport.lanesOn(thread, listener.channels(), () -> towardsPeers), BEAT));
         listener.paceBy(connect::unansweredCalls, BEAT);
         Tokens tokens = Tokens.parse(Path.of("tokens"), "node * " + TOKEN);
         listener.serve(new Dispatch(List.of(connect.endpoint()), Gate.of(() -> tokens), budget));
