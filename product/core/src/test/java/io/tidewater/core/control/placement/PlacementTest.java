@@ -18,6 +18,7 @@ import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -439,8 +440,9 @@ class PlacementTest {
         growTo(12);
         known.shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 12));
         answerIn(300, "n1");
-        String heir = destinations().getFirst();
         settle(false);
+        String heir = Collections.max(
+                owned.keySet(), Comparator.comparingLong(node -> reportOf(node).load()));
         answers.clear();
         failedLately.add("n1");
         write();
