@@ -70,7 +70,7 @@ final class Mover {
      * Otherwise the first node up after a power cut would replay every shard, and then hand most of them on.
      */
     void start() {
-        formerShards = membership.heartbeat().formerShards();
+        formerShards = membership.heartbeat().formerShards().getNow(List.of());
         formerShards.forEach(map::learn);
         if (formerShards.isEmpty()) {
             recovered.complete(null);
@@ -78,6 +78,17 @@ final class Mover {
             routingTable.awaitOwners(timing.reassembly());
             loop.schedule(timing.recovery(), () -> recovered.complete(null));
         }
+    }
+
+    /** Begins to read those shards' logs while the node is still joining and finding out which of its peers live. */
+    void readFormerShards() {
+        membership
+                .heartbeat()
+                .formerShards()
+                .thenAccept(shards -> shards.forEach(shard -> {
+                    map.learn(shard);
+                    claims.prepare(ShardId.parse(shard, map.roots()));
+                }));
     }
 
     CompletableFuture<Void> recovered() {

@@ -125,6 +125,11 @@ public final class Node {
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
     public CompletableFuture<Void> start() {
+        return start(false);
+    }
+
+    /** @param expectsItsShards whether it is likely to take back the shards that it had when it died, and so reads their logs at once */
+    public CompletableFuture<Void> start(boolean expectsItsShards) {
         return SpareRecords.backUp(
                         ClusterFile.openOrCreate(
                                 env.store(),
@@ -153,6 +158,9 @@ public final class Node {
                                     relaying.waits(),
                                     routes);
                             NewBuckets.watch(env, cluster);
+                            if (expectsItsShards) {
+                                controller.readFormerShards();
+                            }
                             return membership.join();
                         },
                         env.loop())

@@ -122,6 +122,10 @@ final class NodeController implements Claims.Listener {
         this.view = new ClusterView(placer.map(), List.of(self), List.of());
     }
 
+    void readFormerShards() {
+        mover.readFormerShards();
+    }
+
     void start(int restarts) {
         cooldown.restarted(restarts);
         mover.start();

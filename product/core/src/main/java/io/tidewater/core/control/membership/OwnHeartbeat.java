@@ -34,10 +34,10 @@ public final class OwnHeartbeat {
     private final HighWaterMarks highWater;
     private final Supplier<NodeStatus> ownStatus;
     private final DuplicateAddressCheck duplicates;
+    private final CompletableFuture<List<String>> formerShards = Futures.pending();
     private @Nullable CompletableFuture<?> inherited;
     private CompletableFuture<?> lastBeat = Futures.done();
     private int restarts;
-    private List<String> formerShards = List.of();
     private long lastHeartbeatNanos;
     private boolean joined;
     private volatile boolean left;
@@ -58,8 +58,8 @@ public final class OwnHeartbeat {
         this.duplicates = new DuplicateAddressCheck(loop, timing, heartbeats);
     }
 
-    /** The shards that the last run of this node was serving when it died. */
-    public List<String> formerShards() {
+    /** The shards that the last run of this node was serving when it died. It completes on the loop, if there was such a run. */
+    public CompletableFuture<List<String>> formerShards() {
         return formerShards;
     }
 
@@ -145,10 +145,10 @@ public final class OwnHeartbeat {
         boolean recent = loop.wallMillis() - last.status().startedAtMillis()
                 < timing.deadNodeExpiry().toMillis();
         restarts = recent ? last.restarts() + 1 : 0;
-        formerShards = last.status().restore().shards().stream()
+        formerShards.complete(last.status().restore().shards().stream()
                 .filter(ShardStatus::serving)
                 .map(ShardStatus::id)
-                .toList();
+                .toList());
         return highWater.keep(last.status().restore());
     }
 }
