@@ -181,6 +181,9 @@ public final class NodeServer implements AutoCloseable {
         this.opened = opened;
         var storeThread = own(storage.scheduler());
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
+        if (storage.bucket() instanceof MemoryBucket) {
+            threads.loop().execute(ScratchLog::muteThisThread);
+        }
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
         var listener = own(new HttpListener(
                 exposure.socket(), exposure.tls(), threads.eventLoops(), connections, CatalogApi.DIALECT));
@@ -231,7 +234,7 @@ public final class NodeServer implements AutoCloseable {
         UsageMeter usage = node.counters().usage();
         store.meterWith((key, isWrite) -> usage.requested(TableFolders.stemOf(key), isWrite));
         phases.ended("wiring");
-        node.start().join();
+        node.start(!newcomer).join();
         phases.ended("joining");
         node.keepUsage();
 
