@@ -90,6 +90,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [A node's capacity halves or doubles](decisions/control/a-capacity-that-flapped.md) (superseded)
 - [A cluster without room emptied one node after another](decisions/control/a-cascade-of-emptied-nodes.md) (superseded)
+- [A cascade of full links, on thirty machines](decisions/control/a-cascade-of-full-links.md) Why was `ten-times` slower than before release 0.3, with five to eight of thirty nodes drained at all times?
 - [A kill in a burst is short of cores](decisions/control/a-kill-is-short-of-cores.md) Where does the time go between a node's death and the last receipt?
 - [A node earns its load: it warms up before it joins, and is ready only with its share](decisions/control/a-node-earns-its-load.md) Why did a rolling restart stall writes?
 - [A quicker cold restart: fewer round trips, peers first, and no referees](decisions/control/a-quicker-cold-restart.md) Why did a restart of every node stop writes for half a minute, and what is left of that?
@@ -116,6 +117,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [What a fault adds to a wait](decisions/control/what-a-fault-adds.md) (of an unreleased commit)
 - [What kept a slow node from being relieved](decisions/control/what-kept-a-slow-node-from-relief.md)
 - [What separate machines had not yet shown](decisions/control/what-separate-machines-had-not-shown.md)
+- [When every node is behind: do nothing twice, and put off what nobody waits for](decisions/control/when-all-are-behind.md) After a restart of every node, the cores were full for 15 s. How much of that work was needed?
 - [What a starved or flooded cluster spends its time on](decisions/control/when-every-node-is-starved.md)
 - [Asking a node why it is slow](decisions/control/why-a-node-is-slow.md) How can the placer drain a slow node within a second, and still never drain one that is merely full?
 

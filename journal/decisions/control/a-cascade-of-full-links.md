@@ -1,0 +1,55 @@
+# A cascade of full links, on thirty machines
+
+*Why was `ten-times` slower than before release 0.3, with five to eight of thirty nodes drained at all times?*
+
+## The problem
+
+On thirty machines, calm bursts had a p99 of 7.7 and 8.2 s, a kill 26 s, and one table took no write for 57 s. Every row was right. Each machine's network was a tunnel that was 75 to 100% busy,
+so links filled at about a third of the nodes' rated capacity. The nodes' logs and threads showed five faults. **Each fix below has unit or simulator tests. None was timed alone on such machines.**
+
+## Heirs were drained for what they had inherited
+
+A late node with idle threads was taken to have a faulty link, unless it was past half of its capacity. No node was, so each drained node's heirs became late and were drained in turn. Each then waited five minutes.
+
+| option | verdict |
+| --- | --- |
+| Drain only one node at a time for lateness | Not built. Two nodes behind one bad switch would not both be relieved |
+| Spare a node with more than the median load | Too weak. The median rises with each drain, so half of the nodes always qualify |
+| **Spare one with more than it would carry if none were drained** | Kept. Once a tenth of the nodes are drained, hardly any other can be. Below a tenth of its capacity no node is spared, or an idle cluster could drain nobody |
+| **End a cool-down while such nodes are late** | Kept. The drained node must still answer and upload promptly |
+
+The price: a node whose link is truly bad, and which has a tenth more load than the median, is drained after 34 s and not 4.
+
+## Idle nodes were drained for stolen time
+
+Three nodes were drained for a loss of 41 to 43% before there was any load. A host seems to count the time that it takes to wake a core as stolen. The loss is now taken of at least a quarter of the machine's time.
+The unweighted figure still keeps a drained node out, since an empty node is always nearly idle.
+
+## Touching the heap stopped the store's threads
+
+Eleven nodes found all 80 buckets silent during their warm-up, and gave up their shards. I first suspected the probes' connections. But for those 20 s the thread that touches the heap used a whole core, and the store's threads used none.
+`MADV_POPULATE_WRITE` holds the process's lock on its mappings, for milliseconds at a time on these machines. I infer that `malloc` got one call through for each step. The thread now pauses for as long as each step took.
+
+## Moves stopped shards for seconds
+
+- **A new snapshot made a successor start again,** even if it had read past that snapshot. A shard stores one at least every 30 s, so a reading of several seconds often met one. A standby already had the right rule, and both now share it.
+- **A successor read the log once.** If that took five seconds, five seconds of log were left when the owner let go. It now reads in up to four rounds, until one takes under 0.6 s.
+
+The longest loads, of 10 to 20 s, were after the kill. One heir had four shards to read at once, each of about 100 MB, through a full link. Its standbys had never been calm enough to begin. Fewer drains should make that rarer, and nothing else was done for it.
+
+## Probes grew with the buckets
+
+A node probes every bucket that a neighbour doubts, once in 1.2 s. With 80 buckets that is about as many requests as its logs make. Beyond 25 buckets, each is now probed less often.
+
+## What else grows with the cluster
+
+These are from a calm run of a hundred nodes and a hundred buckets in the simulator, and from reading.
+
+| what | growth | state |
+| --- | --- | --- |
+| Pings | 12 neighbours, and 40 others a second at most. Packets between nodes rose from 520 a second at six nodes to 1,040 at thirty and 1,155 at a hundred | Bounded |
+| Building a status for each ping | It walks every peer and every bucket, and took a quarter of the simulation's time | Left. About 1% of a core |
+| The placer and the routes | Under 3% of the simulation's time at rest | Fine |
+| Copies of heartbeats | One for each node and bucket: 33 PUTs a second for each node | See the entries on cost |
+| A start's test for copied buckets | Four GETs for each node and bucket, half of them in the first bucket. At thirty nodes and 80 buckets, a restart of all makes 290,000 | **Left.** The first bucket's heartbeats could be read once for all the comparisons |
+| A node without a standby asks every bucket for snapshots | One listing for each bucket | Left |
