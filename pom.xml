@@ -265,8 +265,9 @@
         </property>
       </activation>
       <properties>
-        <!-- Callbacks on futures are how this code is written, and byte[] payloads in records are never compared. -->
-        <errorprone>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</errorprone>
+        <!-- Callbacks on futures are how this code is written, and byte[] payloads in records are never compared.
+             Calls are named through Call, which inherits them. -->
+        <errorprone>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:NonCanonicalType:OFF</errorprone>
       </properties>
       <build>
         <plugins>

@@ -31,11 +31,10 @@ public final class Wire {
                 .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     }
 
-    /** The records nested in a sealed interface, each of which carries its wire name. */
+    /** The records under a sealed interface, each of which carries its wire name. */
     public static Class<?>[] recordsIn(Class<?> sealed) {
-        return Arrays.stream(sealed.getDeclaredClasses())
-                .filter(sealed::isAssignableFrom)
-                .filter(Class::isRecord)
+        return Arrays.stream(sealed.getPermittedSubclasses())
+                .flatMap(kind -> Arrays.stream(kind.isRecord() ? new Class<?>[] {kind} : recordsIn(kind)))
                 .toArray(Class<?>[]::new);
     }
 }

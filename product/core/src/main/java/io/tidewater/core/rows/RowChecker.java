@@ -11,7 +11,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.SchemaHistory;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Call.Append.Purpose;
+import io.tidewater.api.wire.CallsOnStreams.Append.Purpose;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedDigest;
