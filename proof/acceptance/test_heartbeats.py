@@ -10,7 +10,9 @@ import pytest
 from conftest import running
 from frail import FrailCluster, StoreRequest, behave
 from harness import answers, wait_until
-from test_buckets import TWO
+from repairs import TABLE
+from test_backup import refusal
+from test_buckets import TWO, copy, fill
 
 
 @pytest.fixture
@@ -80,3 +82,25 @@ def test_a_stopped_nodes_late_heartbeats_do_not_make_a_bucket_look_like_a_copy(
 
     assert "is a copy" not in frail.log()
     assert node.poll() is None
+
+
+def test_a_third_bucket_gets_few_heartbeats_and_is_still_told_from_its_copy(
+    frail: FrailCluster, elsewhere: FrailCluster
+) -> None:
+    beats: list[str] = []
+
+    def count(request: StoreRequest) -> None:
+        if request.method == "PUT" and "/nodes/" in request.path:
+            beats.append(request.path)
+
+    del frail.urls[1]
+    frail.proxy.mischief = count
+    fill(frail, f"{TWO},s3://lake/third", [TABLE])
+    wait_until(lambda: sum("/second/" in path for path in beats) >= 8, "eight heartbeats")
+    assert sum("/third/" in path for path in beats) <= 2
+
+    usual = frail.env["AWS_ENDPOINT_URL"]
+    frail.run("verify", "--endpoint", f"{usual},{usual},{usual.replace('127.0.0.1', 'localhost')}")
+    copy(frail, "third/", "third/", elsewhere)
+    mixed = f"{usual},{usual},{elsewhere.env['AWS_ENDPOINT_URL']}"
+    assert "s3://lake/third/ is a copy" in refusal(frail, "verify", "--endpoint", mixed)

@@ -64,6 +64,11 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(5).dividedBy(2);
     }
 
+    /** In each bucket after the second. No peer reads those, and their number grows with nodes times buckets. */
+    public Duration furtherHeartbeat() {
+        return slowHeartbeat().multipliedBy(40);
+    }
+
     public Duration discovery() {
         return failureTimeout.multipliedBy(8);
     }

@@ -2,6 +2,7 @@ package io.tidewater.core.control.buckets;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.control.identity.Heartbeats;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.HeartbeatCopies;
 import io.tidewater.core.format.Keys;
@@ -34,6 +35,10 @@ final class CopiedBucket {
 
     /** A bucket, and its place among those that the cluster began with. */
     record Numbered(int number, BlockingBucket bucket) {
+        boolean getsEveryBeat() {
+            return number < Heartbeats.READ_COPIES;
+        }
+
         List<String> addresses() {
             return bucket.firstKeys(Keys.currentHeartbeatsIn(Keys.heartbeatsIn(number))).stream()
                     .filter(key -> !key.endsWith("/"))
@@ -109,15 +114,21 @@ final class CopiedBucket {
         }
     }
 
-    /** Whether a node of {@code known} is seen to beat in {@code doubted}, which is then the bucket in use, or a replica of it. */
+    /**
+     * Whether a node of {@code known} is seen to beat in {@code doubted}, which is then the bucket in use, or a replica of it. A bucket after
+     * the second gets too few beats to watch, so it need only have the same run.
+     */
     static boolean seesNodeInBoth(Numbered known, Numbered doubted, Duration patience) {
+        Numbered watched = doubted.getsEveryBeat() ? doubted : known;
+        Numbered other = doubted.getsEveryBeat() ? known : doubted;
         var before = new HashMap<String, Pulse>();
         for (long look = 0; look <= patience.dividedBy(LOOK_INTERVAL); look++) {
-            List<Optional<Pulse>> beating = doubted.addresses().stream()
-                    .gather(Gatherers.mapConcurrent(AT_ONCE, address -> Map.entry(address, doubted.pulseOf(address))))
+            List<Optional<Pulse>> beating = watched.addresses().stream()
+                    .gather(Gatherers.mapConcurrent(AT_ONCE, address -> Map.entry(address, watched.pulseOf(address))))
                     .map(read -> read.getValue()
-                            .filter(pulse -> pulse.follows(before.put(read.getKey(), pulse)))
-                            .flatMap(pulse -> known.pulseOf(read.getKey()).filter(pulse::isOfRun)))
+                            .filter(pulse ->
+                                    pulse.follows(before.put(read.getKey(), pulse)) || !watched.getsEveryBeat())
+                            .flatMap(pulse -> other.pulseOf(read.getKey()).filter(pulse::isOfRun)))
                     .toList();
             if (beating.stream().anyMatch(Optional::isPresent)) {
                 return true;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The heartbeats in the store. Each is kept in the first bucket and, if there is a second, in that too, so that no one
- * bucket's outage hides who is alive. Any further buckets that the cluster began with get a copy too, by which a starting
+ * bucket's outage hides who is alive. Any further buckets that the cluster began with get a copy now and then, by which a starting
  * node tells them from their backups. Thread-safe.
  */
 public final class Heartbeats {
@@ -39,7 +39,9 @@ public final class Heartbeats {
                     beat -> beat.status().startedAtMillis())
             .thenComparingLong(beat -> beat.status().beat());
 
-    private static final int READ_COPIES = 2;
+    /** The buckets that get every heartbeat. */
+    public static final int READ_COPIES = 2;
+
     private static final int ENDED_RUNS_KEPT = 200;
 
     private final ObjectStore store;
@@ -47,6 +49,7 @@ public final class Heartbeats {
     private final ClusterLevel level;
     private final Timing timing;
     private final AtomicLongArray beatsTaken;
+    private final AtomicLongArray takenNanos;
     private final Queue<CompletableFuture<?>> underWay = new ConcurrentLinkedQueue<>();
     private long nextFurtherCopiesNanos;
     private volatile @Nullable String run;
@@ -63,6 +66,7 @@ public final class Heartbeats {
         this.level = env.level();
         this.timing = timing;
         this.beatsTaken = new AtomicLongArray(store.buckets().first());
+        this.takenNanos = new AtomicLongArray(beatsTaken.length());
         this.nextFurtherCopiesNanos = loop.nanoTime();
         this.inDoubtUntilNanos = nextFurtherCopiesNanos;
     }
@@ -79,17 +83,26 @@ public final class Heartbeats {
         int buckets = Math.min(READ_COPIES, beatsTaken.length());
         if (loop.nanoTime() - nextFurtherCopiesNanos >= 0) {
             nextFurtherCopiesNanos = loop.nanoTime() + timing.slowHeartbeat().toNanos() / 2;
-            IntStream.range(buckets, beatsTaken.length()).forEach(bucket -> writeTo(bucket, status, bytes));
+            IntStream.range(buckets, beatsTaken.length())
+                    .filter(this::lacksRecentCopy)
+                    .forEach(bucket -> writeTo(bucket, status, bytes));
         }
         return Copies.any(IntStream.range(unread == null ? 0 : 1, buckets)
                 .mapToObj(bucket -> writeTo(bucket, status, bytes))
                 .toList());
     }
 
+    private boolean lacksRecentCopy(int bucket) {
+        return beatsTaken.get(bucket) == 0
+                || loop.nanoTime() - takenNanos.get(bucket)
+                        >= timing.furtherHeartbeat().toNanos();
+    }
+
     private CompletableFuture<Void> writeTo(int bucket, NodeStatus status, byte[] bytes) {
         CompletableFuture<Void> write = store.overwrite(keyIn(bucket, status.address()), bytes)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
+                        takenNanos.set(bucket, loop.nanoTime());
                         beatsTaken.accumulateAndGet(bucket, status.beat(), Math::max);
                     } else {
                         inDoubtUntilNanos =
