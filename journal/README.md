@@ -22,6 +22,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Only the last release rolls, and nodes serve only at its level or above](decisions/log/only-the-last-release-rolls.md)
 - [What earlier designs teach about retries, abandonment and fences](decisions/log/prior-designs.md) What did Lance and SlateDB learn about retries and fences?
 - [Proof of ownership by a shared read](decisions/log/proof-by-a-shared-read.md) Why does a look-up not write to the log, and why does it not simply wait for the next write?
+- [As many logs as the load needs, and quiet logs](decisions/log/quiet-logs.md) Why does a small cluster have three logs, and why do they skip beats?
 - [A log as a chain of segments, with several writes in flight](decisions/log/segments.md)
 - [Shards per node](decisions/log/shards-per-node.md) How many logs should a node have?
 - [A log that has lost its end](decisions/log/short-logs.md) How is a log that has lost its end noticed?

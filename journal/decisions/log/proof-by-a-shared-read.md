@@ -29,6 +29,12 @@ The simulator's auditor had required a write since the request. For a look-up, a
 
 A receipt's `readable_until` counts from the log's last object, since a later owner must learn of the promise from the log. So a look-up writes once a tenth of that time has gone, which is every six minutes.
 
+## What it gained
+
+On an idle cluster, 300 look-ups made no PUT. A hundred a second added $0.40 an hour, against $1.40. With a fifth of the jobs restarting, twelve logs wrote 102 objects a second, which is what they write with no restart at all.
+
 ## What went wrong
+
+An open that names no writer waits for a trip to the store, to see whether its caller stays. A read was not enough for that, since it passes while the log's writes are stuck. `LateOpenTest` caught it, and that trip is a write again.
 
 The first version waited for its read however long that took. The store's client retries a failing GET for 30 s, so one bad key held every look-up of the shard, where a write would have gone through. After 250 ms the log now writes.
