@@ -274,6 +274,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [What the signer, the store's thread, AWS-LC, the warm-up and more warm connections each gain](decisions/speed/porting-the-store-and-handshake-work.md)
 - [Reading after a burst](decisions/speed/reading-after-a-burst.md) What does it cost when every job then reads?
 - [Where the remaining time goes](decisions/speed/remaining-time.md) Why did that release miss some targets? (superseded)
+- [Slabs of logged rows are used again, and stay on the heap](decisions/speed/slabs-used-again.md) How do rows in memory stop setting off the collector?
 - [Python's small appends skip Arrow, and its wide ones check each column once](decisions/speed/small-appends-in-python.md)
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
 - [A checkpoint's pass leaves pages raw while cores are scarce](decisions/speed/the-copying-pass.md)
@@ -287,6 +288,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Large passes copy too, but merging ahead and putting work off were not adopted](decisions/speed/what-a-burst-still-waits-for.md)
 - [Where a kill in a burst costs time: the heirs' socket loops](decisions/speed/where-a-kill-costs-time.md)
 - [Where a burst's time goes](decisions/speed/where-the-time-goes.md) Which phase, and which node, makes the slowest checkpoints slow?
+- [What makes cost grow faster than load, and what is left of an append's](decisions/speed/why-twice-costs-more.md) Why does twice the load cost more than twice as much, and where can an append still get cheaper?
 
 ### Testing
 
