@@ -5,7 +5,7 @@
 ## The problem
 
 On thirty machines, calm bursts had a p99 of 7.7 and 8.2 s, a kill 26 s, and one table took no write for 57 s. Every row was right. Each machine's network was a tunnel that was 75 to 100% busy,
-so links filled at about a third of the nodes' rated capacity. The nodes' logs and threads showed five faults. **Each fix below has unit or simulator tests. None was timed alone on such machines.**
+so links filled at about a third of the nodes' rated capacity. The nodes' logs and threads showed several faults. **Each fix below has unit or simulator tests. None was timed alone on such machines.**
 
 ## Heirs were drained for what they had inherited
 
@@ -40,6 +40,12 @@ The longest loads, of 10 to 20 s, were after the kill. One heir had four shards 
 ## Probes grew with the buckets
 
 A node probes every bucket that a neighbour doubts, once in 1.2 s. With 80 buckets that is about as many requests as its logs make. Beyond 25 buckets, each is now probed less often.
+
+## Every loss of a node split shards for good
+
+In the simulator, killing three of thirty nodes took 51 takeovers where 12 were needed. The heirs had five shards against the others' four, so the placer split twelve shards to even that out, and moved the halves.
+Thirty small real nodes had shown the same, and the thirty machines ended with 134 shards. Shards are never joined, and the missing node is usually back within a minute.
+No shard is now split for its width within five minutes of a node's death, stop or drain. Splits for load go on.
 
 ## What else grows with the cluster
 

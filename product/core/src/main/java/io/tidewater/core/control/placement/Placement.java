@@ -152,6 +152,7 @@ public final class Placement {
     private final List<String> shards;
     private final int roots;
     private final boolean atRest;
+    private final boolean hasShrunk;
     private final double noise;
     private final double allCapacity;
     private final double allLoad;
@@ -165,9 +166,10 @@ public final class Placement {
      * Works out the placement.
      *
      * @param atRest lately no shard has changed hands, and the load has not risen
+     * @param hasShrunk see {@link RoutingTable#hasShrunkLately}
      * @param overdue see {@link Placer#overdue}
      */
-    public Placement(ClusterView last, ShardMap known, Settings settings, boolean atRest, Set<String> overdue) {
+    public Placement(ClusterView last, ShardMap known, Settings settings, boolean atRest, boolean hasShrunk, Set<String> overdue) {
         var outliers = new Outliers(last, new Timing(settings.failureTimeout()));
         ClusterMap map = last.map();
         this.view = new ClusterView(
@@ -177,6 +179,7 @@ public final class Placement {
         this.shards = known.shards().stream().map(ShardId::name).toList();
         this.roots = known.roots();
         this.atRest = atRest;
+        this.hasShrunk = hasShrunk;
         this.noise = atRest ? NOISE_AT_REST : NOISE_IN_MOTION;
         this.mostAreFull = outliers.areMost(outliers::isFull);
         this.movesLeft = Math.max(MOVES_AT_ONCE, (int) (SHARE_MOVING_AT_ONCE * shards.size()));
@@ -385,7 +388,8 @@ public final class Placement {
                 if (!seat.busy && (seat.open || 2 * open > seats.size())) {
                     splitHeavy(seat, lowest, mean);
                 }
-                if (calm && seat.level() > mean + BAND / 2) {
+                // A split is for ever, and the missing node is probably only restarting.
+                if (calm && !hasShrunk && seat.level() > mean + BAND / 2) {
                     splitWide(seat, lowest);
                 }
             }

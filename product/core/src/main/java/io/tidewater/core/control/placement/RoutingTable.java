@@ -48,6 +48,7 @@ public final class RoutingTable {
     private List<Orphan> orphans = List.of();
     private long patientUntilNanos;
     private long changedNanos;
+    private long shrunkUntilNanos;
     private long knownLoad;
     private long loadKnownNanos;
 
@@ -58,6 +59,7 @@ public final class RoutingTable {
         this.loop = loop;
         this.timing = timing;
         this.changedNanos = loop.nanoTime();
+        this.shrunkUntilNanos = loop.nanoTime();
         this.patientUntilNanos = loop.nanoTime();
     }
 
@@ -67,6 +69,9 @@ public final class RoutingTable {
     }
 
     public void update(ClusterView fresh) {
+        if (fresh.takers().size() < view.takers().size()) {
+            shrunkUntilNanos = loop.nanoTime() + timing.deadNodeExpiry().toNanos();
+        }
         view = fresh;
         List<NodeStatus> live = view.live();
         live.forEach(node -> node.shards().forEach(shard -> map.learn(shard.id())));
@@ -185,6 +190,11 @@ public final class RoutingTable {
     /** Whether for some time no route has changed and the load has not risen. */
     public boolean isAtRest() {
         return loop.nanoTime() - changedNanos > REST.toNanos();
+    }
+
+    /** Whether a node has died, stopped or been drained in the last few minutes. */
+    public boolean hasShrunkLately() {
+        return loop.nanoTime() - shrunkUntilNanos < 0;
     }
 
     /** Whether this run of the node is still among the takers. */

@@ -54,6 +54,7 @@ class PlacementTest {
     private final Map<String, Withheld> withheld = new HashMap<>();
     private final Set<String> lagging = new HashSet<>();
     private final Set<String> knownByHeartbeat = new HashSet<>();
+    private boolean hasShrunk;
     private ClusterMap map = ClusterMap.empty(0);
 
     PlacementTest() {
@@ -67,6 +68,22 @@ class PlacementTest {
             assertThat(owned.keySet())
                     .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.75, 1.2));
         }
+    }
+
+    @Test
+    void noShardSplitsToEvenOutANodeThatHasJustGone() {
+        growTo(12);
+        int shards = known.shards().size();
+        List<ShardId> left = owned.remove("n11");
+        IntStream.range(0, left.size()).forEach(heir -> owned.get("n" + heir).add(left.get(heir)));
+
+        hasShrunk = true;
+        settle(true);
+        assertThat(known.shards()).hasSize(shards);
+
+        hasShrunk = false;
+        settle(true);
+        assertThat(known.shards()).hasSizeGreaterThan(shards);
     }
 
     @Test
@@ -415,7 +432,7 @@ class PlacementTest {
         settle(false);
 
         var without = new ClusterView(map, statuses().subList(0, 2), List.of("n2"));
-        map = new Placement(without, known, Settings.builder().shards(12).build(), false, Set.of())
+        map = new Placement(without, known, Settings.builder().shards(12).build(), false, false, Set.of())
                 .toMap(statuses().getFirst());
 
         assertThat(map.aside()).map(ClusterMap.Member::address).containsExactly("n2");
@@ -492,7 +509,7 @@ class PlacementTest {
     }
 
     private Placement placement(boolean atRest) {
-        return new Placement(view(), known, Settings.builder().shards(12).build(), atRest, overdue);
+        return new Placement(view(), known, Settings.builder().shards(12).build(), atRest, hasShrunk, overdue);
     }
 
     private List<String> destinations() {
@@ -510,7 +527,7 @@ class PlacementTest {
         int changes = 0;
         for (int round = 0; round < 1_000; round++) {
             ClusterView before = view();
-            map = new Placement(before, known, Settings.builder().shards(12).build(), atRest, overdue)
+            map = new Placement(before, known, Settings.builder().shards(12).build(), atRest, hasShrunk, overdue)
                     .toMap(before.live().getFirst());
             if (map.saysTheSameAs(before.map()) && map.shards().stream().allMatch(place -> place.movesFrom() == 0)) {
                 return changes;
