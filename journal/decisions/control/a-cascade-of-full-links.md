@@ -47,6 +47,12 @@ In the simulator, killing three of thirty nodes took 51 takeovers where 12 were 
 Thirty small real nodes had shown the same, and the thirty machines ended with 134 shards. Shards are never joined, and the missing node is usually back within a minute.
 No shard is now split for its width within five minutes of a node's death, stop or drain. Splits for load go on.
 
+## A narrow bucket made nodes give up their shards
+
+In another run one store of twenty had a fifth of the bandwidth that it needed. Nodes concluded 100 times in 45 s that the store served the others but not them, 61 claims were lost, and every node's p99 was 25 s.
+One trial that a peer passed and the node then failed counted as proof, and a narrow bucket answers by chance. A trial now counts for nothing while most of the nodes that measure that bucket find it slow.
+More trials in a row would only have made it rarer, and would have slowed the answer to a real cut.
+
 ## What else grows with the cluster
 
 These are from a calm run of a hundred nodes and a hundred buckets in the simulator, and from reading.

@@ -416,7 +416,8 @@ final class NodeController implements Claims.Listener {
     }
 
     private Placement placementOf(ClusterView some) {
-        return new Placement(some, map, node.settings(), routingTable.isAtRest(), routingTable.hasShrunkLately(), placer.overdue());
+        return new Placement(
+                some, map, node.settings(), routingTable.isAtRest(), routingTable.hasShrunkLately(), placer.overdue());
     }
 
     private void resurvey() {

@@ -59,6 +59,23 @@ class BucketDownTest {
     }
 
     @Test
+    void noNodeGivesWayOverABucketThatAnswersEveryoneByChance() {
+        TableName table = createIn(0);
+        story.await(writeAndCheckpoint(table));
+        var losses = story.when(
+                request -> bucketOf(request.key()) == 1 && story.world.dice().between(1, 10) <= 6, Fate.VANISHES);
+
+        story.pass(120);
+
+        assertThat(losses.hits()).isPositive();
+        assertThat(story.world
+                        .coverage()
+                        .timesOf("logged: the store serves other nodes but not this one, which gives way: {}"))
+                .isZero();
+        losses.lift();
+    }
+
+    @Test
     void aNodeThatStartsWithoutTheFirstBucketKnowsTheAddedOnes() {
         story.cluster.store().addBucket();
         story.pass(20);

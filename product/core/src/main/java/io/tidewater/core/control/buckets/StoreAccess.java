@@ -151,7 +151,7 @@ public final class StoreAccess {
             doubt.trying = true;
             String peer = peers.get(doubt.turn % peers.size());
             inTime(doubt, env.transport().send(peer, List.of(doubt.trial))).whenComplete((replies, unanswered) -> {
-                if (unanswered == null && replies.getFirst() instanceof Reply.Done) {
+                if (unanswered == null && replies.getFirst() instanceof Reply.Done && !isSlowForMost(doubt)) {
                     tryHere(doubt);
                 } else {
                     trials.cleanUpAfter(doubt.trial);
@@ -162,6 +162,19 @@ public final class StoreAccess {
     }
 
     /** A throttle is about a key or a bucket, and may have been earned by the peer's own trial. */
+    /** A bucket that is short of bandwidth passes one node's trial and fails another's by chance. */
+    private boolean isSlowForMost(Doubt doubt) {
+        return doubt.trial instanceof Call.ProbeBucket probe
+                && membership.peers().live().stream()
+                                .flatMap(node -> Stream.ofNullable(node.report()))
+                                .flatMap(report -> report.buckets().stream())
+                                .filter(wait -> wait.bucket() == probe.bucket())
+                                .mapToInt(wait ->
+                                        wait.highMillis() > timing.suspicion().toMillis() ? 1 : -1)
+                                .sum()
+                        > 0;
+    }
+
     private void tryHere(Doubt doubt) {
         inTime(doubt, trials.run(doubt.trial))
                 .whenComplete((_, failure) ->

@@ -169,7 +169,13 @@ public final class Placement {
      * @param hasShrunk see {@link RoutingTable#hasShrunkLately}
      * @param overdue see {@link Placer#overdue}
      */
-    public Placement(ClusterView last, ShardMap known, Settings settings, boolean atRest, boolean hasShrunk, Set<String> overdue) {
+    public Placement(
+            ClusterView last,
+            ShardMap known,
+            Settings settings,
+            boolean atRest,
+            boolean hasShrunk,
+            Set<String> overdue) {
         var outliers = new Outliers(last, new Timing(settings.failureTimeout()));
         ClusterMap map = last.map();
         this.view = new ClusterView(
