@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,24 @@ class CopyingPassTest {
 
         assertThat(rawBytesOf(table)).isPositive();
         assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
+    }
+
+    @Test
+    void aLargePassMakesSeveralFilesInOrderWhichAScanThenReadsFromMemory() {
+        Schema schema = Schema.parse("id long, text string");
+        RowBatch[] batches = IntStream.range(0, 100)
+                .mapToObj(batch -> Rows.of(
+                        schema, 1000, row -> List.of(1000L * batch + row, (batch + "/" + row + " ").repeat(12))))
+                .toArray(RowBatch[]::new);
+        var table = new TestTable(schema);
+        table.lake.holdRecentFiles(64 << 20);
+        table.effort = Effort.COPY;
+
+        table.append(batches);
+
+        assertThat(Rows.asText(table.scan(schema, null))).isEqualTo(Rows.asText(List.of(batches)));
+        assertThat(table.store.dataReads()).isEmpty();
+        assertThat(table.stock().files()).hasSizeGreaterThan(2).allMatch(file -> file.fileSizeInBytes() < 4 << 20);
     }
 
     @Test

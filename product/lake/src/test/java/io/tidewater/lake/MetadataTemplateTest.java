@@ -11,6 +11,7 @@ import io.tidewater.core.port.Lake;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -115,6 +116,27 @@ class MetadataTemplateTest {
                     .isEqualTo(storedJson());
         }
         assertThat(most).isLessThan(2 * whenNew);
+        assertThat(table.count(List.of(), null)).isEqualTo(rows);
+    }
+
+    @Test
+    void aVersionThatWaitsToBeCompressedServesCommitsAndReadersAllTheSame() {
+        var later = new ArrayList<Runnable>();
+        table.lake.compressVersionsOn(later::add);
+        for (int i = 0; i < 10; i++) {
+            append();
+        }
+        byte[] fresh = Futures.await(table.lake.metadataJson(table.base.metadataKey()));
+        assertThat(later).isNotEmpty();
+        assertThat(table.count(List.of(), null)).isEqualTo(rows);
+
+        later.forEach(Runnable::run);
+
+        assertThat(Futures.await(table.lake.metadataJson(table.base.metadataKey())))
+                .isNotSameAs(fresh)
+                .isEqualTo(fresh)
+                .isEqualTo(storedJson());
+        append();
         assertThat(table.count(List.of(), null)).isEqualTo(rows);
     }
 
