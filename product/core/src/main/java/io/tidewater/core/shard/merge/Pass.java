@@ -46,6 +46,8 @@ final class Pass {
 
     private final CompletableFuture<Void> aheadSubmitted;
     private final CompletableFuture<Void> submitted = Futures.pending();
+    private final CompletableFuture<Void> aheadEnded;
+    private final CompletableFuture<Void> ended = Futures.pending();
     private @Nullable Merge merge;
 
     /** @param before a pass whose files are made, and which has not ended */
@@ -66,6 +68,7 @@ final class Pass {
         this.generations = new ArrayList<>();
         this.ahead = before == null ? List.of() : List.of(Objects.requireNonNull(before.merge));
         this.aheadSubmitted = before == null ? Futures.done() : before.submitted;
+        this.aheadEnded = before == null ? Futures.done() : before.ended;
         long first = 1 + Math.max(tablet.generations().mergedThrough(), before == null ? 0 : before.last());
         long last = Math.min(through, tablet.cuts().lastBeside(first));
         long bytes = 0;
@@ -99,6 +102,7 @@ final class Pass {
                     if (failure != null) {
                         submitted.completeExceptionally(failure);
                     }
+                    ended.complete(null);
                 });
     }
 
@@ -123,8 +127,11 @@ final class Pass {
         CompletableFuture<Void> ready = output.stored()
                 .thenRun(() -> noteWork(files, worker.begunNanos(), encodedNanos))
                 .thenCompose(_ -> aheadSubmitted);
-        return publisher
-                .commitMerge(tablet, unlogged, ready, pace -> submit(record, pace), worker.due())
+        // While the earlier pass makes a version, this merge could not share a log object with its own.
+        CompletableFuture<Void> turn =
+                tablet.definition().tablets() == 1 && publisher.isBusy(tablet) ? aheadEnded : Futures.done();
+        return turn.thenCompose(
+                        _ -> publisher.commitMerge(tablet, unlogged, ready, pace -> submit(record, pace), worker.due()))
                 .thenRun(() -> {
                     context.counters().increment(Counters.Count.PASSES);
                     context.counters().add(Counters.Count.PASSES_COPIED, output.hasCopied() ? 1 : 0);

@@ -164,7 +164,8 @@ public final class MergePublisher {
         return isBusy(tablet) || isDue(tablet, tablet.generations().merges());
     }
 
-    private boolean isBusy(Tablet home) {
+    /** Whether a change to the base table is under way, or is waiting to be. */
+    public boolean isBusy(Tablet home) {
         return turns.isBusy(home) || pending.containsKey(home);
     }
 
