@@ -269,6 +269,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The optimizing compiler stays at nice 10: under SCHED_IDLE it stops the whole node](decisions/speed/idle-compiler.md)
 - [Against Kafka with the Iceberg sink](decisions/speed/kafka-peer.md) How does Kafka with the Iceberg sink compare?
 - [The Kafka Connect sink beside Iceberg's own](decisions/speed/kafka-sink-beside-icebergs.md)
+- [A table's merge by age comes just before its next checkpoint](decisions/speed/merging-before-a-checkpoint.md) Can a burst find fewer rows to write, without more merges?
 - [All logs write on one beat, and sockets are read just before it](decisions/speed/one-beat.md)
 - [Porting the append path: bindings, fetching, and state that changes in place](decisions/speed/porting-the-append-path.md)
 - [What the signer, the store's thread, AWS-LC, the warm-up and more warm connections each gain](decisions/speed/porting-the-store-and-handshake-work.md)
