@@ -157,9 +157,11 @@ final class Mover {
 
     private void noteBursts(ClusterView view) {
         long now = loop.nanoTime();
-        boolean checkpointsWait = view.live().stream()
-                .map(NodeStatus::pool)
-                .anyMatch(pool -> pool.triggered() > 0 || pool.running() + pool.committing() > 2 * pool.workers());
+        boolean checkpointsWait = workers.isInBurst()
+                || view.live().stream()
+                        .map(NodeStatus::pool)
+                        .anyMatch(pool ->
+                                pool.triggered() > 0 || pool.running() + pool.committing() > 2 * pool.workers());
         if (now - burstEndsNanos >= 0) {
             burstBeganNanos = now;
         }
