@@ -25,6 +25,7 @@ The figures below are from the simulator's `KnownStarvationTest` on seed 1, with
 | Packs fell due in the middle of it | Two fifths of the workers' time in a real restart | They wait for up to three quarters of `pack-interval`, while memory is under half full |
 | Each answered append walked every table that waited for request memory, under one lock | A stall in a starved full-size run named that memory. 10,000 asks took 2.5 s alone with the quick compiler, and 1.2 s with both | A look ends after 64 that do not fit: 0.14 and 0.17 s |
 | The largest batches fit last, so the heaviest streams waited for everybody's backlog | By reading the same code | A stream's first batch may overdraw by a quarter |
+| The replay began only once the node had joined and heard of every peer | 0.8 to 1.1 s between the first heartbeat request and the first takeover, in real restarts | It begins as soon as the node has read its last heartbeat. Not timed alone |
 | Every status searched every waiting tablet | 5% of the loop in a real restart | Once a second |
 
 The walk of waiting tables appears only at full size. A small run has four times as much request memory for each row.

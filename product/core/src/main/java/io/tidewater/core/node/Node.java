@@ -128,7 +128,7 @@ public final class Node {
         return start(false);
     }
 
-    /** @param expectsItsShards whether it is likely to take back the shards that it had when it died, and so reads their logs at once */
+    /** The same for a node that may expect to take back the shards that it had when it died. It then reads their logs at once. */
     public CompletableFuture<Void> start(boolean expectsItsShards) {
         return SpareRecords.backUp(
                         ClusterFile.openOrCreate(

@@ -29,6 +29,8 @@ public final class Starvation {
     private static final double LEAST_BUSY = 0.25;
 
     /**
+     * What was withheld over a short time.
+     *
      * @param shareLost of the time that was wanted, however little that was
      * @param shareMissed the same, but as if the machine had wanted at least {@link #LEAST_BUSY}
      */
