@@ -24,6 +24,7 @@ final class Conversion {
     private final boolean hasTransforms;
     private final boolean keepsNulls;
     private final boolean acceptsDefaults;
+    private final OriginalJson.Envelopes envelopes;
 
     /** The schema of all records, if the converter's settings have it. They then come without an envelope. */
     private final @Nullable Object sharedSchema;
@@ -41,11 +42,12 @@ final class Conversion {
         sharedSchema = isNamed && mayReadEnvelopes
                 ? OriginalJson.schemaOf(settings.originals().get(CONVERTER + "." + ExactJsonConverter.SCHEMA))
                 : null;
+        envelopes = new OriginalJson.Envelopes(sharedSchema);
     }
 
     /** @param bytes the record's value as the broker sent it, if that is known */
     void check(SinkRecord record, byte @Nullable [] bytes) {
-        Map<?, ?> envelope = mayReadEnvelopes && bytes != null ? OriginalJson.envelopeOf(bytes, sharedSchema) : null;
+        Map<?, ?> envelope = mayReadEnvelopes && bytes != null ? envelopes.read(bytes) : null;
         if (envelope != null) {
             new DeclaredJson(sharedSchema != null, isExact).check(envelope.get("schema"), envelope.get("payload"));
             if (!isExact && (sharedSchema != null || ExactJsonConverter.mayBeNeededBy(Objects.requireNonNull(bytes)))) {

@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidewater.api.rows.BadRowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.components.Versioned;
 import org.apache.kafka.connect.data.Schema;
@@ -45,6 +47,9 @@ public final class ExactJsonConverter implements Converter, Versioned {
     private final JsonConverter ofEnvelopes = new JsonConverter();
 
     private @Nullable Object sharedSchema;
+    private OriginalJson.Envelopes envelopes = new OriginalJson.Envelopes(null);
+    private volatile Map.@Nullable Entry<Object, RawValue> lastSchema;
+    private boolean hasSchemas;
 
     /** Whether Kafka's converter gives null for a member that is left out or null, rather than its default. */
     private boolean keepsNulls;
@@ -57,6 +62,8 @@ public final class ExactJsonConverter implements Converter, Versioned {
         converter.configure(settings, isKey);
         var others = new HashMap<>(settings);
         sharedSchema = OriginalJson.schemaOf(others.remove(SCHEMA));
+        envelopes = new OriginalJson.Envelopes(sharedSchema);
+        hasSchemas = !String.valueOf(settings.get("schemas.enable")).strip().equalsIgnoreCase("false");
         ofEnvelopes.configure(others, isKey);
         String replacesNulls = String.valueOf(settings.get(REPLACE_NULL)).strip();
         keepsNulls = replacesNulls.equalsIgnoreCase("false");
@@ -75,26 +82,30 @@ public final class ExactJsonConverter implements Converter, Versioned {
 
     @Override
     public SchemaAndValue toConnectData(String topic, byte[] bytes) {
-        SchemaAndValue plain = converter.toConnectData(topic, bytes);
-        if (plain.value() == null || plain.schema() == null) {
-            return plain;
-        }
-        Map<?, ?> envelope = sharedSchema != null || mayBeNeededBy(bytes) ? envelopeOf(bytes) : null;
-        if (envelope == null) {
-            return plain;
+        boolean mayDiffer = bytes != null && hasSchemas && (sharedSchema != null || mayBeNeededBy(bytes));
+        Map<?, ?> envelope = mayDiffer ? envelopeOf(bytes) : null;
+        if (envelope == null || envelope.get("schema") == null || envelope.get("payload") == null) {
+            return converter.toConnectData(topic, bytes);
         }
         var spelling = new Spelling(keepsNulls, wantsDefaults);
         Object schema = envelope.get("schema");
         Object payload = spelling.of(schema, envelope.get("payload"), true);
-        SchemaAndValue read = spelling.differs ? readAgain(topic, schema, payload) : plain;
+        SchemaAndValue read = spelling.differs
+                ? ofEnvelopes.toConnectData(
+                        topic, bytesOf(Map.of("schema", textOf(schema), "payload", Objects.requireNonNull(payload))))
+                : converter.toConnectData(topic, bytes);
         return new SchemaAndValue(read.schema(), withNamedNumbers(read.value(), payload));
     }
 
-    private SchemaAndValue readAgain(String topic, @Nullable Object schema, @Nullable Object payload) {
-        var exact = new LinkedHashMap<String, @Nullable Object>();
-        exact.put("schema", wantsDefaults ? schema : withoutDefaults(schema));
-        exact.put("payload", payload);
-        return ofEnvelopes.toConnectData(topic, bytesOf(exact));
+    @SuppressWarnings("ReferenceEquality") // The same text gives the same object.
+    private RawValue textOf(Object schema) {
+        Map.Entry<Object, RawValue> known = lastSchema;
+        if (known == null || known.getKey() != schema) {
+            Object exact = wantsDefaults ? schema : Objects.requireNonNull(withoutDefaults(schema));
+            known = Map.entry(schema, new RawValue(new String(bytesOf(exact), StandardCharsets.UTF_8)));
+            lastSchema = known;
+        }
+        return known.getValue();
     }
 
     @SuppressWarnings("unchecked") // Each element keeps its class.
@@ -144,7 +155,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
 
     private @Nullable Map<?, ?> envelopeOf(byte[] bytes) {
         try {
-            return OriginalJson.envelopeOf(bytes, sharedSchema);
+            return envelopes.read(bytes);
         } catch (BadRowException refusedOnArrival) {
             return null;
         }
@@ -170,7 +181,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
                 if (!isMeant && schema.get("default") != null) {
                     return of(schema, schema.get("default"), true);
                 }
-                differs |= !wantsDefaults && !schema.equals(withoutDefaults(schema));
+                differs = differs || (!wantsDefaults && !schema.equals(withoutDefaults(schema)));
                 return null;
             } else if (value instanceof JsonNumber number && number.isNegativeZero()) {
                 boolean hasSign = "float".equals(schema.get("type")) || "double".equals(schema.get("type"));
@@ -190,7 +201,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
             var spelt = new LinkedHashMap<@Nullable Object, @Nullable Object>();
             if (schema.get("fields") instanceof List<?> fields) {
                 for (Object field : fields) {
-                    Object name = ((Map<?, ?>) field).get("field");
+                    Object name = field instanceof Map<?, ?> declared ? declared.get("field") : null;
                     spelt.put(name, of(field, members.get(name), members.containsKey(name)));
                 }
             } else {
@@ -227,9 +238,9 @@ public final class ExactJsonConverter implements Converter, Versioned {
         return declared;
     }
 
-    private static byte[] bytesOf(Map<?, ?> envelope) {
+    private static byte[] bytesOf(Object json) {
         try {
-            return JSON.writeValueAsBytes(envelope);
+            return JSON.writeValueAsBytes(json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,7 @@
 package io.tidewater.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -48,20 +50,69 @@ final class OriginalJson {
         }
     }
 
-    /** Is null unless the bytes are JSON with a schema. */
-    static @Nullable Map<?, ?> envelopeOf(byte[] bytes, @Nullable Object sharedSchema) {
-        try {
-            if (sharedSchema != null) {
-                var envelope = new HashMap<String, @Nullable Object>(Map.of("schema", sharedSchema));
-                envelope.put("payload", new OriginalJson(bytes).readAll(false));
+    /**
+     * Reads JSON that has a schema. That is most of each record, and seldom differs from the last one's, so it is parsed only when it
+     * does.
+     */
+    static final class Envelopes {
+        private static final String PAYLOAD = ",\"payload\":";
+
+        /** The text before {@link #PAYLOAD}, and the schema that it holds. */
+        private record Head(String text, Object schema) {}
+
+        private final @Nullable Object sharedSchema;
+        private volatile @Nullable Head last;
+
+        Envelopes(@Nullable Object sharedSchema) {
+            this.sharedSchema = sharedSchema;
+        }
+
+        /** Is null unless the bytes are JSON with a schema. */
+        @Nullable
+        Map<?, ?> read(byte[] bytes) {
+            try {
+                if (sharedSchema != null) {
+                    return of(sharedSchema, new OriginalJson(bytes).readAll(false));
+                }
+                String text = new String(bytes, ISO_8859_1);
+                Head head = last;
+                if (head != null
+                        && text.startsWith(head.text())
+                        && text.startsWith(PAYLOAD, head.text().length())) {
+                    Map<?, ?> rest = parse(
+                            "{\"schema\":null" + text.substring(head.text().length()));
+                    return rest == null ? null : of(head.schema(), rest.get("payload"));
+                }
+                // Spares binary formats an exception for each record.
+                Map<?, ?> envelope = text.contains("\"payload\"") ? parse(text) : null;
+                int end = text.indexOf(PAYLOAD);
+                if (envelope != null && envelope.get("schema") != null && end > 0 && text.startsWith("{\"schema\":")) {
+                    last = isWhole(text.substring(0, end))
+                            ? new Head(text.substring(0, end), envelope.get("schema"))
+                            : null;
+                }
                 return envelope;
+            } catch (IOException anotherFormat) {
+                return null;
             }
-            // Spares binary formats an exception for each record.
-            return new String(bytes, StandardCharsets.ISO_8859_1).contains("\"payload\"")
-                    ? (Map<?, ?>) new OriginalJson(bytes).readAll(true)
-                    : null;
-        } catch (IOException anotherFormat) {
-            return null;
+        }
+
+        private static boolean isWhole(String head) {
+            try {
+                return parse(head + PAYLOAD + "null}") != null;
+            } catch (IOException | BadRowException endsWithinAValue) {
+                return false;
+            }
+        }
+
+        private static @Nullable Map<?, ?> parse(String text) throws IOException {
+            return (Map<?, ?>) new OriginalJson(text.getBytes(ISO_8859_1)).readAll(true);
+        }
+
+        private static Map<?, ?> of(Object schema, @Nullable Object payload) {
+            var envelope = new HashMap<String, @Nullable Object>(Map.of("schema", schema));
+            envelope.put("payload", payload);
+            return envelope;
         }
     }
 
