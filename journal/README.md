@@ -152,6 +152,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [An added column rewrites nothing](decisions/readers/added-columns-rewrite-nothing.md)
 - [A receipt's DuckDB relation reads its files on demand](decisions/readers/duckdb-over-files.md)
+- [Tables reach Glue by a process that keeps no state, and a load stays under 4 MB](decisions/readers/other-catalogs.md)
 - [Polars 2 and DuckDB 2 are untested](decisions/readers/polars-2-and-duckdb-2.md)
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
 - [PyIceberg cannot travel to a snapshot that it would filter wrongly](decisions/readers/refusing-time-travel.md) The catalog sees no filter and no snapshot id. How can it refuse one snapshot, and keep followers going?
@@ -170,6 +171,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A writer keeps a spare connection](decisions/clients/a-spare-connection.md)
 - [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
 - [Connectors write in the newest schema, and translate former names](decisions/clients/connectors-follow-names.md)
+- [A database's copy goes by Kafka's order, and stops wherever that is not enough](decisions/clients/copying-a-database.md)
 - [Clients decode a table's Parquet files, which travel in the scan's own response](decisions/clients/files-in-a-scan.md)
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
 - [A stream that is behind joins its batches](decisions/clients/joined-backlogs.md)

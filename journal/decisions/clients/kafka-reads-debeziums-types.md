@@ -14,4 +14,4 @@
 **Promoted fields.** New columns are `long` and `double` from the start. A `float` that 0.4 created refuses a double that it would round, and the error names `widen-column`.
 The sink does not widen it itself, since that rewrites the table and needs the `admin` role.
 
-The records in the tests were written from Debezium's documented names. Debezium itself was not run.
+The records in the tests were written from Debezium's documented names. Debezium itself was run only [later](copying-a-database.md).
