@@ -23,6 +23,7 @@ A table gets the new name with its next version, so one that has been idle since
 
 The cost is that a table which commits every second is served with a little over two hours of history, and not seven, unless its reader sets a header.
 The metadata file's own snapshots and schemas are always served, so a table with thousands of columns and many schemas could still pass the limit.
+The test cuts a history of about 550 commits at smaller limits. On a real node I reached only 3,600 commits, which made a load of 1.7 MB, so the real limit has not been met there.
 
 ## `catalog sync`
 
