@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -49,6 +49,9 @@ class Quirks:
 
 def link(caller: str, called: str) -> str:
     return f"{caller}-to-{called}"
+
+
+_LONGEST_FOLLOWING_S = 120
 
 
 class Cluster:
@@ -171,6 +174,30 @@ class Cluster:
         variables = os.environ | self._java_variables("client")
         command = [str(self._build / "tidewater"), *arguments]
         subprocess.check_output(command, stderr=subprocess.STDOUT, text=True, env=variables, timeout=killed_after)
+
+    def command_until(self, arguments: list[str], is_enough: Callable[[str], bool], killed_after: float | None) -> None:
+        """For a command that never ends by itself. It is killed at the line of its output that is enough."""
+        variables = os.environ | self._java_variables("client")
+        command = [str(self._build / "tidewater"), *arguments]
+        patience = killed_after or _LONGEST_FOLLOWING_S
+        output = ""
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=variables
+        ) as run:
+            timer = threading.Timer(patience, run.kill)
+            timer.start()
+            try:
+                for line in run.stdout or ():
+                    output += line
+                    if is_enough(line):
+                        return
+                run.wait()
+            finally:
+                timer.cancel()
+                run.kill()
+        if run.returncode < 0:
+            raise subprocess.TimeoutExpired(command, patience)
+        raise subprocess.CalledProcessError(run.returncode, command, output)
 
     def add_bucket(self) -> None:
         if (self.rolls or not self.old_nodes()) and not self._has_added:
