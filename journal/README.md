@@ -121,6 +121,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [When every node is behind: do nothing twice, and put off what nobody waits for](decisions/control/when-all-are-behind.md) After a restart of every node, the cores were full for 15 s. How much of that work was needed?
 - [What a starved or flooded cluster spends its time on](decisions/control/when-every-node-is-starved.md)
 - [Asking a node why it is slow](decisions/control/why-a-node-is-slow.md) How can the placer drain a slow node within a second, and still never drain one that is merely full?
+- [Rows cross between zones once, compressed](decisions/control/zones.md)
 
 ### Object stores
 
