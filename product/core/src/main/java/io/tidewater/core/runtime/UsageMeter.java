@@ -57,7 +57,7 @@ public final class UsageMeter {
         }
     }
 
-    /** @param stem that of the table's folders which the request is for, if any */
+    /** Counts a request to the store. {@code stem} is that of the table's folders which it is for, if any. */
     public void requested(@Nullable String stem, boolean isWrite) {
         Tally tally = stem == null ? shared : byFolder.getOrDefault(stem, shared);
         (isWrite ? tally.storeWrites : tally.storeReads).incrementAndGet();

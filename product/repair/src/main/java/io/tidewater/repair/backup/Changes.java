@@ -5,6 +5,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.backup.Change;
+import io.tidewater.core.format.backup.ChangePlace;
 import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.record.SavedNamespace;
 import io.tidewater.repair.copy.Runs;
@@ -23,8 +24,8 @@ final class Changes {
     private Changes() {}
 
     /** The last change that a finished run includes, or the start of its own chain. */
-    static Change.Place placeOf(Runs.Run finished) {
-        return Objects.requireNonNullElse(finished.result().through(), new Change.Place(finished.number(), 0));
+    static ChangePlace placeOf(Runs.Run finished) {
+        return Objects.requireNonNullElse(finished.result().through(), new ChangePlace(finished.number(), 0));
     }
 
     /** Whether the run has changes after it, or may get some. A follower stores an empty one before it copies anything. */
@@ -36,12 +37,12 @@ final class Changes {
     }
 
     /** The place of the newest change, or the run's own if it has none. */
-    static CompletableFuture<Change.Place> newest(ObjectStore backup, Runs.Run finished) {
-        Change.Place start = placeOf(finished);
+    static CompletableFuture<ChangePlace> newest(ObjectStore backup, Runs.Run finished) {
+        ChangePlace start = placeOf(finished);
         return backup.list(start.folder(), start.key(), Integer.MAX_VALUE)
                 .thenApply(keys -> keys.reversed().stream()
                         .flatMap(key ->
-                                Change.Place.of(key).filter(place -> place.key().equals(key)).stream())
+                                ChangePlace.of(key).filter(place -> place.key().equals(key)).stream())
                         .findFirst()
                         .orElse(start));
     }
@@ -64,9 +65,9 @@ final class Changes {
     }
 
     /** A change, and all its parts. */
-    record Whole(Change.Place place, Change head, List<Change.Part> parts) {
+    record Whole(ChangePlace place, Change head, List<Change.Part> parts) {
         static Whole of(
-                Change.Place place,
+                ChangePlace place,
                 String id,
                 long asOfMillis,
                 List<Change.Part> parts,
@@ -84,7 +85,7 @@ final class Changes {
     }
 
     /** Fails as {@link Unreadable} if any of it is missing or damaged. */
-    static CompletableFuture<Whole> read(ObjectStore backup, Change.Place place, Workshop shop) {
+    static CompletableFuture<Whole> read(ObjectStore backup, ChangePlace place, Workshop shop) {
         return read(backup, place.key(), Change.class, shop)
                 .thenCompose(head -> Futures.all(IntStream.range(0, head.parts())
                                 .mapToObj(
@@ -118,7 +119,7 @@ final class Changes {
     static CompletableFuture<Void> deleteThoseIn(Runs.Run finished, ObjectStore backup) {
         return backup.list(Change.FOLDER)
                 .thenCompose(keys -> backup.delete(keys.stream()
-                        .filter(key -> Change.Place.of(key)
+                        .filter(key -> ChangePlace.of(key)
                                 .filter(place -> place.precedesOrIs(placeOf(finished)))
                                 .isPresent())
                         .toList()));

@@ -4,6 +4,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Change;
+import io.tidewater.core.format.backup.ChangePlace;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.LogEnd;
@@ -42,7 +43,7 @@ final class Contents {
      */
     record Dropped(IndexPart part, long asOfMillis) {}
 
-    private record Drop(IndexPart table, long asOfMillis, Change.Place place) {}
+    private record Drop(IndexPart table, long asOfMillis, ChangePlace place) {}
 
     /**
      * The contents at one change.
@@ -50,9 +51,9 @@ final class Contents {
      * @param live in the order of the hash space, so that neighbours share their packs
      * @param drops oldest first
      */
-    record Frozen(IndexPart live, List<Drop> drops, List<LogEnd> logEnds, Change.Place through) {
+    record Frozen(IndexPart live, List<Drop> drops, List<LogEnd> logEnds, ChangePlace through) {
         /** The tables that changes after this one have dropped. Of those with one name, the last comes first. */
-        List<Dropped> droppedSince(Change.Place place) {
+        List<Dropped> droppedSince(ChangePlace place) {
             var layers = new ArrayList<List<Drop>>();
             var seen = new HashMap<TableName, Integer>();
             for (Drop drop : drops.reversed()) {
@@ -86,7 +87,7 @@ final class Contents {
     private final Set<SavedNamespace> namespaces = ConcurrentHashMap.newKeySet();
     private final List<Drop> drops = new ArrayList<>();
     private final Set<String> losses = new ConcurrentSkipListSet<>();
-    private Change.Place place;
+    private ChangePlace place;
     private long asOfMillis;
     private List<LogEnd> logEnds;
 
@@ -97,7 +98,7 @@ final class Contents {
     }
 
     /** What cannot be read is among the {@link #losses}. It may only have been deleted by a later run. */
-    static CompletableFuture<Contents> load(ObjectStore backup, Runs.Run run, Change.Place newest, Workshop shop) {
+    static CompletableFuture<Contents> load(ObjectStore backup, Runs.Run run, ChangePlace newest, Workshop shop) {
         var contents = new Contents(run);
         return shop.batches()
                 .each(
@@ -123,10 +124,10 @@ final class Contents {
         namespaces.addAll(part.namespaces());
     }
 
-    private CompletableFuture<Void> readThrough(Change.Place newest, ObjectStore backup, Workshop shop) {
+    private CompletableFuture<Void> readThrough(ChangePlace newest, ObjectStore backup, Workshop shop) {
         var turns = new ArrayDeque<>(Collections.nCopies(CHANGES_READ_AHEAD, Futures.done()));
-        for (Change.Place next = place.next(); next.precedesOrIs(newest); next = next.next()) {
-            Change.Place wanted = next;
+        for (ChangePlace next = place.next(); next.precedesOrIs(newest); next = next.next()) {
+            ChangePlace wanted = next;
             CompletableFuture<Changes.Whole> read = turns.remove().thenCompose(_ -> Changes.read(backup, wanted, shop));
             turns.add(turns.getLast().thenCompose(_ -> read).thenAcceptAsync(this::apply, shop.background()));
         }
@@ -158,7 +159,7 @@ final class Contents {
         logEnds = change.head().logEnds();
     }
 
-    private void drop(IndexPart.@Nullable IndexedTable table, Change.Place by) {
+    private void drop(IndexPart.@Nullable IndexedTable table, ChangePlace by) {
         if (table != null && !Index.imageOf(table).isHalfRestored()) {
             drops.add(new Drop(partOf(table), asOfMillis, by));
         }
@@ -179,7 +180,7 @@ final class Contents {
     }
 
     /** Once a finished run has them. */
-    void forgetDropsThrough(Change.Place included) {
+    void forgetDropsThrough(ChangePlace included) {
         drops.removeIf(drop -> drop.place.precedesOrIs(included));
     }
 
@@ -212,7 +213,7 @@ final class Contents {
         return List.copyOf(losses);
     }
 
-    Change.Place place() {
+    ChangePlace place() {
         return place;
     }
 

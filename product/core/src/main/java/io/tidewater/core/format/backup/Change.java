@@ -4,10 +4,6 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Since;
 import io.tidewater.core.format.record.SavedNamespace;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * One step by which a backup follows its cluster between runs. It counts whole, once it is stored.
@@ -31,44 +27,10 @@ public record Change(
     public static final String FOLDER = "changes/";
 
     /**
-     * A place in a chain of changes.
+     * Some tables of a change.
      *
-     * @param chain the number of the run from which the chain starts. The runs that a follower makes on its way do not end it
-     * @param number from 1
+     * @param packs those that these tables have rows in, and that the backup did not name before
      */
-    public record Place(long chain, long number) {
-        private static final Pattern KEY = Pattern.compile(FOLDER + "(\\d{1,18})/(\\d{12})(-.+)?");
-
-        /** That of a change's key, or of one of its parts'. */
-        public static Optional<Place> of(String key) {
-            Matcher parts = KEY.matcher(key);
-            return parts.matches()
-                    ? Optional.of(new Place(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2))))
-                    : Optional.empty();
-        }
-
-        public Place next() {
-            return new Place(chain, number + 1);
-        }
-
-        public boolean precedesOrIs(Place other) {
-            return chain < other.chain || (chain == other.chain && number <= other.number);
-        }
-
-        public String folder() {
-            return FOLDER + chain + "/";
-        }
-
-        public String key() {
-            return folder() + String.format(Locale.ROOT, "%012d", number);
-        }
-
-        public String keyOfPart(String id, int part) {
-            return key() + "-" + id + "-" + part;
-        }
-    }
-
-    /** @param packs those that these tables have rows in, and that the backup did not name before */
     @Since(5)
     public record Part(List<Edit> tables, List<Copy> packs) {
         public static final Part EMPTY = new Part(List.of(), List.of());

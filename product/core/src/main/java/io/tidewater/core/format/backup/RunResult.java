@@ -27,7 +27,7 @@ public record RunResult(
         @Since(4) @Nullable List<Superseded> superseded,
         @Since(4) @Nullable List<DroppedPart> dropped,
         @Since(5) @Nullable List<EarlierRun> earlier,
-        @Since(5) Change.@Nullable Place through) {
+        @Since(5) @Nullable ChangePlace through) {
     public RunResult {
         // An empty list is stored as an absent one, so that the entry needs no later format than its contents do.
         superseded = superseded == null || superseded.isEmpty() ? null : superseded;
