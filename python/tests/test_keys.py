@@ -27,7 +27,8 @@ def tw(cluster: Cluster) -> Iterator[tidewater.Client]:
 
 
 def create(tw: tidewater.Client, columns: str = COLUMNS, **key: Any) -> str:
-    return tw.create_table(f"keyed.t{uuid.uuid4().hex}", columns, **({"key": "id"} | key)).name
+    key.setdefault("key", "id")
+    return tw.create_table(f"keyed.t{uuid.uuid4().hex}", columns, **key).name
 
 
 def rows(*pairs: tuple[int, int]) -> list[dict[str, int]]:
