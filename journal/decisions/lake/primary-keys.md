@@ -6,7 +6,7 @@ Tidewater could only append. Changing 1,000 keys in 24 million rows meant a repl
 A copy of a database needs one row for each key, in every stock reader, and a feed of what changed.
 
 The design was settled first, with a prototype and a model that tried 770,000 states. Its rules are K1 to K7 in `docs/architecture.md`. This entry records the engine as it was built.
-**Nodes still refuse to create such a table**, unless the property `tidewater.unfinished-keys` is set (`KeyedTables.SWITCH`). The command line, the Python client, the connectors and the manual do not know keys yet, and nobody but their author has tried to break them.
+[Shipping keys](shipping-keys.md) has the interfaces, the checks, the later figures and what is left.
 
 ## The options that the design weighed
 
@@ -43,7 +43,7 @@ A commit is an `overwrite` snapshot, and the incremental scan passes over those 
 | **Give each snapshot a parent that nobody has seen** | Chosen. The scan fails with "not a parent ancestor", and time travel still works |
 
 A stream then begins at the newest snapshot, and streams pass over a `replace`, so it could end without a row. I did not see that happen. A round's snapshot is called an `overwrite` too, which a stream refuses.
-An incremental scan that is given no start, as Iceberg's Java library allows, still finds nothing in silence. So does a stream that was told to skip overwrites. Trino, ClickHouse and Flink's source were not run.
+An incremental scan that is given no start, as Iceberg's Java library allows, still found nothing in silence, until [the catalog got a tripwire](shipping-keys.md#a-scan-without-a-start).
 
 ## What the tests found
 
