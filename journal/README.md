@@ -147,6 +147,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Primary keys are resolved when a version is made, into position deletes](decisions/lake/primary-keys.md)
 - [The row encoding, and reading Arrow without Arrow's vectors](decisions/lake/row-encoding.md) Why a native row encoding?
 - [Scans that wait, park and move](decisions/lake/scans-that-wait.md) How do scans share threads and memory?
+- [Keys ship once every interface and every check knows them](decisions/lake/shipping-keys.md)
 - [Tables at rest](decisions/lake/tables-at-rest.md) Why are some partitions joined more readily than the doubling rule allows?
 
 ### Stock readers

@@ -110,7 +110,7 @@ def test_a_delete_by_filter_erases_every_copy_of_a_key_from_the_bucket(frail: Fr
         for key in frail.keys(r"(?<!\.deletes)\.parquet$"):
             try:
                 found |= set(pq.read_table(io.BytesIO(frail.on_object("GET", key)))["note"].to_pylist())
-            except OSError:
+            except AssertionError:
                 found.add("a file that has just gone")
         return found
 

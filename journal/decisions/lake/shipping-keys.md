@@ -55,7 +55,12 @@ With a damaged file and a merge for each append, appends got `busy` after nearly
 A round was due every three commits. At 50,000 changes a second to 2 million rows, three merges and the round's own time let the share of hidden rows pass the aim of a half.
 Now a round is also due once a third of a table's rows, and at least 100,000, are superseded. Small tables keep their rhythm, so a burst costs what it did.
 
-STEADY
+| rounds | hidden rows, sampled each minute | the node's cores |
+| --- | --- | --- |
+| every three commits | 15 to 52%, and twice over a half in 30 minutes | 0.14 |
+| also by wear | 15 to 33% in its first 14 minutes | 0.18 |
+
+Both kept up. The nodes had `history` and `retention` of two minutes, to save disk.
 
 ## Figures
 

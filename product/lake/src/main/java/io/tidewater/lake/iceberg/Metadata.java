@@ -62,10 +62,10 @@ public record Metadata(
     /** What Iceberg's Java library and earlier releases can parse. */
     public static final int LONGEST_STRING = 20_000_000;
 
-    /** The property that holds the version's position. Formats 1 and 2 have none. */
     /** The property that only a table with a primary key has. */
     public static final String PRIMARY_KEY = "tidewater.primary-key";
 
+    /** The property that holds the version's position. Formats 1 and 2 have none. */
     private static final String POSITION = "tidewater.position";
 
     private static final int FORMAT_VERSION = 2;
