@@ -6,7 +6,7 @@ import java.util.SortedMap;
 
 /** How a kind of store is asked for a page of keys, and how it answers. Keys are whole, and an empty text stands for none. */
 public interface Listing {
-    /** @param token asks for the next page. Empty on the last */
+    /** One page. Its token asks for the next, and is empty on the last. */
     record Found(List<String> keys, String token) {}
 
     SortedMap<String, String> query(String prefix, String after, String token);
