@@ -6,9 +6,11 @@ import sys
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 import pytest
 import tidewater
+from adlfs import AzureBlobFileSystem
 
 from conftest import running
 from harness import SPARK_ENV, Cluster, answers, iceberg_jars, wait_for_start
@@ -92,7 +94,7 @@ def test_spark_joins_tables_on_both_clouds(azure: CloudCluster, google: CloudClu
 
 
 @pytest.mark.parametrize("files", ["store", "node"])
-def test_a_scan_gets_the_files(cloud: CloudCluster, files: str) -> None:
+def test_a_scan_gets_the_files(cloud: CloudCluster, files: Literal["store", "node"]) -> None:
     with tidewater.connect(cloud.env["TIDEWATER_URL"], files=files) as tw:
         assert sorted(tw.scan("shop.orders").to_arrow()["id"].to_pylist()) == IDS
 
@@ -177,8 +179,6 @@ def test_a_backup_goes_round_all_three_clouds(azure: CloudCluster, google: Cloud
 def test_a_node_refuses_a_wrong_store_and_says_why(
     azurite: Azurite, tmp_path: Path, store: str, variables: dict[str, str], words: str
 ) -> None:
-    from adlfs import AzureBlobFileSystem
-
     shell = user(azurite.variables, variables)
     flags = ["--store", store, "--endpoint", azurite.endpoint, "--listen", "127.0.0.1:0", "--dir", tmp_path]
 
