@@ -3,6 +3,8 @@
 usage: python scripts/azurite.py PORT CONTAINER...
 
 It prints `ready` once the containers exist. The account is `tidewater`, and its key is `bm90LWEtc2VjcmV0`.
+If AZURITE_PEM names a file with a key and its certificate, it serves HTTPS, and also takes bearer tokens.
+SSL_CERT_FILE must then trust that certificate.
 """
 
 import base64
@@ -17,6 +19,7 @@ from pathlib import Path
 TOOLS = Path(__file__).resolve().parents[1] / ".tools/azurite"
 ACCOUNT, KEY = "tidewater", "bm90LWEtc2VjcmV0"
 START_SECONDS = 120
+PEM = os.environ.get("AZURITE_PEM")
 
 
 def create(port: int, container: str) -> None:
@@ -35,7 +38,7 @@ def create(port: int, container: str) -> None:
         hmac.digest(base64.b64decode(KEY), signed.encode(), "sha256")
     ).decode()
     headers["Authorization"] = f"SharedKey {ACCOUNT}:{signature}"
-    url = f"http://127.0.0.1:{port}/{ACCOUNT}/{container}?restype=container"
+    url = f"{'https' if PEM else 'http'}://127.0.0.1:{port}/{ACCOUNT}/{container}?restype=container"
     urllib.request.urlopen(
         urllib.request.Request(url, headers=headers, method="PUT"),
         timeout=START_SECONDS,
@@ -73,6 +76,7 @@ def main(port: int, containers: list[str]) -> None:
     ]
     # Stock readers may ask for a later version of the API than it knows.
     flags += ["--disableTelemetry", "--skipApiVersionCheck"]
+    flags += ["--cert", PEM, "--key", PEM, "--oauth", "basic"] if PEM else []
     program = str(TOOLS / "node_modules/azurite/dist/src/blob/main.js")
     os.execve(
         node,

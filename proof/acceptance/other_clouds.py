@@ -13,12 +13,13 @@ AZURE_HOST, AZURE_KEY = "tidewater.dfs.core.windows.net", "bm90LWEtc2VjcmV0"
 class Azurite:
     """It has the containers `lake`, `second` and `vault`."""
 
-    def __init__(self) -> None:
+    def __init__(self, tls: dict[str, str] | None = None) -> None:
+        """`tls` has the variables with which scripts/azurite.py serves HTTPS."""
         port = free_port()
         command = [sys.executable, str(ROOT / "scripts/azurite.py"), str(port), "lake", "second", "vault"]
-        self.process = subprocess.Popen(command, env=CLEAN_ENV, stdout=subprocess.PIPE)
+        self.process = subprocess.Popen(command, env=CLEAN_ENV | (tls or {}), stdout=subprocess.PIPE)
         assert self.process.stdout and self.process.stdout.readline() == b"ready\n", "Azurite did not start"
-        self.endpoint = f"http://127.0.0.1:{port}/tidewater"
+        self.endpoint = f"{'https' if tls else 'http'}://127.0.0.1:{port}/tidewater"
         self.variables = {"AZURE_STORAGE_SERVICE_ENDPOINT": self.endpoint, "AZURE_STORAGE_KEY": AZURE_KEY}
 
     def stop(self) -> None:

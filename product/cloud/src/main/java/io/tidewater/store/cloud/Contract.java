@@ -47,7 +47,7 @@ public final class Contract {
         SKIPPED
     }
 
-    /** @param detail why it did not pass. Empty if it did */
+    /** One check's outcome. The detail says why it did not pass, and is empty if it did. */
     public record Finding(String check, Verdict verdict, String detail) {}
 
     private final HttpBucket bucket;

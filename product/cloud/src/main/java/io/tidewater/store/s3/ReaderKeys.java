@@ -71,6 +71,8 @@ public final class ReaderKeys implements AutoCloseable {
     }
 
     /**
+     * Asks for new keys.
+     *
      * @param purpose names the session in the store's audit log
      * @param folders {@code s3://} locations that end with a slash
      */

@@ -31,7 +31,7 @@ public record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
         return of(url, null);
     }
 
-    /** @param region in place of the configured one */
+    /** The same with a region in place of the configured one. */
     public static S3Endpoint of(@Nullable URI url, @Nullable String region) {
         var builder = S3Client.builder()
                 .credentialsProvider(AnonymousCredentialsProvider.create())

@@ -25,7 +25,7 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** A store or a token service on loopback, whose answers a test chooses. */
 public final class MockService implements AutoCloseable {
-    /** @param target the path and the query, as they were sent */
+    /** What the service was asked. The target is the path and the query, as they were sent. */
     public record Request(String method, String target, Headers headers, String body) {}
 
     /** What the service answers. */
@@ -46,7 +46,7 @@ public final class MockService implements AutoCloseable {
     private MockService(HttpServer server, Function<Request, Reply> answer) throws IOException {
         this.server = server;
         this.answer = answer;
-        server.bind(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        server.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", this::serve);
         server.start();
     }

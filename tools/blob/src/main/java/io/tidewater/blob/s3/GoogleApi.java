@@ -16,7 +16,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -121,26 +121,25 @@ public final class GoogleApi {
             if (!request.header("x-goog-hash").orElse(hash).contains(hash)) {
                 throw new S3Error(400, "BadDigest", "The body does not have the declared CRC-32C.");
             }
-            var refusal = new AtomicReference<Optional<S3Error>>(Optional.empty());
-            boolean _ = disk.put(diskKey, content, current -> {
-                refusal.set(current.flatMap(object -> refusalToReplace(object, ifAbsent)));
-                return refusal.get().isEmpty();
+            var tooSoon = new AtomicBoolean();
+            boolean stored = disk.put(diskKey, content, current -> {
+                tooSoon.set(current.filter(GoogleApi::isJustWritten).isPresent());
+                return !tooSoon.get() && (current.isEmpty() || !ifAbsent);
             });
-            if (refusal.get().isPresent()) {
-                return refusal.get().get().reply();
+            if (!stored) {
+                // Google does not say which comes first, so the loser of a race gets the answer that tells it less.
+                throw tooSoon.get()
+                        ? new S3Error(
+                                429, "SlowDown", "The object exceeded the rate limit for object mutation operations.")
+                        : S3Error.preconditionFailed();
             }
             Trail.stored(diskKey);
             return S3Reply.empty(200, Map.of("ETag", Reads.etag(content.tag()), "x-goog-hash", hash));
         });
     }
 
-    /** Google does not say which comes first, so a loser of a race gets the answer that tells it less. */
-    private static Optional<S3Error> refusalToReplace(StoredObject object, boolean ifAbsent) {
-        if (System.currentTimeMillis() - object.modifiedMillis() < MILLIS_BETWEEN_WRITES) {
-            return Optional.of(
-                    new S3Error(429, "SlowDown", "The object exceeded the rate limit for object mutation operations."));
-        }
-        return ifAbsent ? Optional.of(S3Error.preconditionFailed()) : Optional.empty();
+    private static boolean isJustWritten(StoredObject object) {
+        return System.currentTimeMillis() - object.modifiedMillis() < MILLIS_BETWEEN_WRITES;
     }
 
     private S3Reply describe(S3Request request) {
