@@ -37,4 +37,6 @@ On an idle cluster, 300 look-ups made no PUT. A hundred a second added $0.40 an 
 
 An open that names no writer waits for a trip to the store, to see whether its caller stays. A read was not enough for that, since it passes while the log's writes are stuck. `LateOpenTest` caught it, and that trip is a write again.
 
+A look-up that was waiting when its shard was handed over took the successor's claim for its proof, since that was sent after it came. The answer was not stale, but the auditor rightly found no write or read by an owner, in one seed of 120. Such look-ups now go to the successor.
+
 The first version waited for its read however long that took. The store's client retries a failing GET for 30 s, so one bad key held every look-up of the shard, where a write would have gone through. After 250 ms the log now writes.

@@ -574,10 +574,11 @@ public final class ShardLog {
                 entry.outcome().succeed(entry.record() == null ? Outcome.DONE : outcomes.next());
             }
             stored.answered().complete(null);
-            proofs.counted(state.position());
             if (stored.first() instanceof LogRecord.Fence) {
+                // It proves only that this node is no longer the owner.
                 close("its log has ended");
             }
+            proofs.counted(state.position());
             arrangeFlush();
             readForProofs();
         }
