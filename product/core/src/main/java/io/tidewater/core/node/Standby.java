@@ -106,7 +106,7 @@ final class Standby {
         this.map = map;
         this.membership = membership;
         this.replay = replay;
-        this.busy = () -> hurried.getAsBoolean() || membership.delay().isBehind();
+        this.busy = () -> hurried.getAsBoolean() || membership.delay().isLagging();
         this.mirror = new PackMirror(env, node.counters(), busy);
         this.sweeper = new CacheSweeper(env);
         this.enabled = node.settings().standby();
@@ -120,7 +120,7 @@ final class Standby {
         long now = env.loop().nanoTime();
         if (busy.getAsBoolean()) {
             calmAtNanos = now + TIMEOUTS_OF_CALM * timeoutNanos;
-        } else {
+        } else if (!membership.delay().isBehind()) {
             busySinceNanos = now;
         }
         if (now - nextSweepNanos >= 0) {
@@ -195,7 +195,7 @@ final class Standby {
                 watch.start.forget(status.snapshotPosition());
             }
             long pause = (isBehind ? TIMEOUTS_WHILE_BEHIND : TIMEOUTS_OF_PAUSE) * timeoutNanos;
-            if (now - busySinceNanos >= pause || !busy.getAsBoolean()) {
+            if (now - busySinceNanos >= pause || !(isBehind || busy.getAsBoolean())) {
                 watch.start.follow(status.position(), status.snapshotPosition());
             }
         } else if (watch.lateNanos == null && now - watch.nextReadNanos >= 0 && !isBehind) {
