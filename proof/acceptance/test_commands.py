@@ -168,7 +168,7 @@ def test_the_examples_in_help_run_as_pasted(cluster, tmp_path):
         for name in re.findall(r"^  ([a-z-]+) ", text.partition("\nCommands:\n")[2], re.MULTILINE):
             yield from examples(*command, name)
 
-    needs_other_servers = re.compile(r"tidewater (dev|node|blob|demo|bench|verify)\b")
+    needs_other_servers = re.compile(r"tidewater (dev|node|blob|demo|bench|verify|catalog)\b")
     script = "\n".join(line for line in examples() if not needs_other_servers.search(line))
     env = CLEAN_ENV | cluster.env | {"PATH": f"{ROOT}{os.pathsep}{os.environ['PATH']}"}
 
