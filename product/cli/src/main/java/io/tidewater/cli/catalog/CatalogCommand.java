@@ -72,7 +72,7 @@ public final class CatalogCommand implements Group {
                     isWhole &= show(terminal, sync.first(namespace));
                 }
                 while (!once) {
-                    var unused = Session.endsWithin(new CompletableFuture<>(), every);
+                    var _ = Session.endsWithin(new CompletableFuture<>(), every);
                     namespaces.forEach(namespace -> repeat(sync, namespace, terminal));
                 }
                 return isWhole ? Exit.DONE : Exit.FAILED;
@@ -81,7 +81,7 @@ public final class CatalogCommand implements Group {
 
         private void repeat(GlueSync sync, String namespace, Terminal terminal) {
             try {
-                var unused = show(terminal, sync.next(namespace));
+                var _ = show(terminal, sync.next(namespace));
             } catch (TidewaterException e) {
                 terminal.note(namespace + ": " + e.getMessage() + ". Trying again in " + Units.duration(every) + ".");
             }

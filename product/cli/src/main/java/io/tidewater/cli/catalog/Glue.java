@@ -38,6 +38,10 @@ record Glue(GlueClient client) implements AutoCloseable {
     /** An entry is not as it was read, and nothing has been changed. */
     static final class Overtaken extends RuntimeException {
         private static final long serialVersionUID = 1;
+
+        Overtaken(GlueException refusal) {
+            super(refusal);
+        }
     }
 
     record Entry(Table read) {
@@ -99,7 +103,7 @@ record Glue(GlueClient client) implements AutoCloseable {
 
     /** It looks first, since an administrator may have made the database, and kept that right. */
     void ensureDatabase(String database) {
-        var unused = call(() -> {
+        var _ = call(() -> {
             try {
                 return client.getDatabase(request -> request.name(database));
             } catch (EntityNotFoundException _) {
@@ -132,7 +136,7 @@ record Glue(GlueClient client) implements AutoCloseable {
                                 .map(Glue::columnOf)
                                 .toList()))
                 .build();
-        var unused = call(() -> {
+        var _ = call(() -> {
             try {
                 if (before == null) {
                     return client.createTable(
@@ -143,8 +147,8 @@ record Glue(GlueClient client) implements AutoCloseable {
                         .tableInput(input)
                         .versionId(before.read().versionId())
                         .skipArchive(true));
-            } catch (AlreadyExistsException | ConcurrentModificationException _) {
-                throw new Overtaken();
+            } catch (AlreadyExistsException | ConcurrentModificationException e) {
+                throw new Overtaken(e);
             }
         });
     }
