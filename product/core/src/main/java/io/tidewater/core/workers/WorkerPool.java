@@ -385,7 +385,7 @@ public final class WorkerPool implements Workers {
                 return;
             }
             var waiting = new ArrayList<Route>();
-            long free = freePlaces(waiting);
+            int free = freePlaces(waiting);
             if (free <= 0 && (workers <= cores || triggered.isEmpty())) {
                 return;
             }
@@ -431,8 +431,8 @@ public final class WorkerPool implements Workers {
     }
 
     /** If all are taken, it counts those whose workers only wait, and adds the routes of those that wait for their buckets. */
-    private long freePlaces(List<Route> waiting) {
-        long free = workers - placed.size();
+    private int freePlaces(List<Route> waiting) {
+        int free = workers - placed.size();
         if (free > 0) {
             return free;
         }
