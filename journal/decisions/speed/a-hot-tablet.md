@@ -32,7 +32,7 @@ No full write goes out behind one that has taken a second, so a bucket that is d
 
 ## Not built
 
-Beginning the next pass while the last one commits would take about 0.4 s off a checkpoint. It needs a second stage for each tablet, and an order among their commits and failures.
+Beginning the next pass while the last one commits would take about 0.4 s off a checkpoint. It needs a second stage for each tablet, and an order among their commits and failures. It was [built later](a-flat-profile.md#what-each-change-gained), and gained less.
 
 ## One node's highest rates
 

@@ -70,6 +70,8 @@ A background merge's offer also used to hold up the checkpoint's, and a busy hom
 
 ## What is left
 
+[A later entry](a-flat-profile.md) has what was done about these.
+
 A trace of the hot table in six bursts gave 600 to 1,270 ms from its seal to its version. In five of them, one tablet had a background pass under way when the seal came.
 The checkpoint's own pass then began only once that was logged, 180 to 550 ms later. Encoding it meanwhile would save 50 to 180 ms. The trace's period happened to favour that meeting.
 
