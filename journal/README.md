@@ -251,6 +251,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Two costs of the harness in a burst](decisions/speed/a-cheaper-harness.md)
 - [A pass is a fifth cheaper, and commits run in rounds](decisions/speed/a-cheaper-pass.md)
 - [A seal waits up to a second for its pass, so that most checkpoints are one call](decisions/speed/a-checkpoint-in-one-call.md)
+- [What is left of a checkpoint is flat, and a third of it is the handshake](decisions/speed/a-flat-profile.md) After passes, commits and uploads were made cheaper, where could another third come from?
 - [One tablet at 600,000 rows a second](decisions/speed/a-hot-tablet.md)
 - [A relay writes rows straight from the bytes that it read, and a flush needs no frame of its own](decisions/speed/a-lean-relay.md)
 - [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
