@@ -21,6 +21,10 @@ class SpecimensTest {
         return StoredKind.ALL;
     }
 
+    static List<StoredKind> frozenKinds() {
+        return kinds().stream().filter(kind -> kind.since() <= FROZEN).toList();
+    }
+
     /** A flat log object's CBOR is a log object, and {@code FlatLogTest} holds the rest of it to its layout. */
     @Test
     void everyEnvelopeOfCborHasOne() {
@@ -31,7 +35,7 @@ class SpecimensTest {
 
     /** A level that has no specimens yet may still change, but an addition to a released level would reach its nodes. */
     @ParameterizedTest
-    @MethodSource("kinds")
+    @MethodSource("frozenKinds")
     void whatTheLastFrozenLevelLacksIsMarkedAsNewer(StoredKind kind) throws IOException {
         assertThat(treeOf(kind, Files.readAllBytes(WriteSpecimens.fileOf(kind, FROZEN))))
                 .as("format %d is frozen, so mark an addition with @Since: see proof/fixtures/README.md", FROZEN)
@@ -51,7 +55,7 @@ class SpecimensTest {
     @ParameterizedTest
     @MethodSource("kinds")
     void eachIsReadAndWrittenAgainWithEveryValue(StoredKind kind) throws IOException {
-        for (int level = Levels.FIRST; level <= FROZEN; level++) {
+        for (int level = kind.since(); level <= FROZEN; level++) {
             byte[] stored = Files.readAllBytes(WriteSpecimens.fileOf(kind, level));
 
             Object read = kind.envelope().read(kind.name(), stored, kind.type());

@@ -1,5 +1,6 @@
 package io.tidewater.core.format;
 
+import io.tidewater.core.format.backup.Change;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.record.FileList;
@@ -23,5 +24,13 @@ record StoredKind(String name, Envelope envelope, Class<?> type) {
             new StoredKind("run-entry", Envelope.BACKUP, RunEntry.class),
             new StoredKind("snapshot", Envelope.SNAPSHOT, Snapshot.class),
             new StoredKind("trash", Envelope.TRASH, TrashList.class),
-            new StoredKind("trash-fate", Envelope.TRASH_FATE, TrashFate.class));
+            new StoredKind("trash-fate", Envelope.TRASH_FATE, TrashFate.class),
+            new StoredKind("change", Envelope.BACKUP, Change.class),
+            new StoredKind("usage-day", Envelope.USAGE, UsageDay.class));
+
+    /** The level that added the whole kind. */
+    int since() {
+        Since since = type.getAnnotation(Since.class);
+        return since == null ? Levels.FIRST : since.value();
+    }
 }

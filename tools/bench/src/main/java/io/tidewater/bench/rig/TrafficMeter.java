@@ -5,6 +5,7 @@ import io.tidewater.cluster.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -25,7 +26,7 @@ final class TrafficMeter implements AutoCloseable {
     }
 
     Traffic total() {
-        return total.get();
+        return Objects.requireNonNull(total.get());
     }
 
     private void follow(Member node, Pages pages) {
