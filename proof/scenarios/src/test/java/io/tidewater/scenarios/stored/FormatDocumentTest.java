@@ -17,6 +17,8 @@ import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Identity;
 import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashList;
+import io.tidewater.core.format.UsageDay;
+import io.tidewater.core.format.backup.Change;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.record.FileList;
@@ -69,6 +71,8 @@ class FormatDocumentTest {
                         FileList.class,
                         IndexPart.class,
                         RunEntry.class,
+                        Change.class,
+                        UsageDay.class,
                         Snapshot.class,
                         TrashFate.class,
                         TrashList.class)
