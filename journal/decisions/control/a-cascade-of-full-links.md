@@ -53,6 +53,17 @@ In another run one store of twenty had a fifth of the bandwidth that it needed. 
 One trial that a peer passed and the node then failed counted as proof, and a narrow bucket answers by chance. A trial now counts for nothing while most of the nodes that measure that bucket find it slow.
 More trials in a row would only have made it rarer, and would have slowed the answer to a real cut.
 
+## Faults in the simulator
+
+Each is one run of the trouble rig with a burst, on seed 1, with small batches. Links are not full there, so these show only that placement stays quiet. A calm append takes 0.23 s.
+
+| thirty nodes | append p99, s | burst p99, s | takeovers | splits |
+| --- | --- | --- | --- | --- |
+| three killed in the burst, before the rule on splits | 0.23 | 2.75 | 51 | 12 |
+| one frozen in the burst, before that rule | 0.23 | 2.28 | 16 | 4 |
+| one crawls from 2 s before the burst | 0.23 | 1.86 | 4 | 0 |
+| eight restarted, 3 s apart | 0.23 | 2.33 | 55 | 0 |
+
 ## What else grows with the cluster
 
 These are from a calm run of a hundred nodes and a hundred buckets in the simulator, and from reading.

@@ -40,9 +40,10 @@ The walk of waiting tables appears only at full size. A small run has four times
 | patience | 0.42 | 5.3 | not run |
 | a starved node counts as behind too | 0.48 | 5.4 | 5.7 |
 | no reading for an owner that only seems late | 0.60 | not run | 5.3 |
-| **as kept,** with bounds on the pauses, and patience that grows | 0.52 to 0.58 | 6.4 to 6.9 | not run |
+| bounds on the pauses, and patience that grows | 0.52 to 0.58 | 6.4 to 6.9 | not run |
+| **as kept,** beside other work on appends and relays | 0.63, and 0.65 on seed 2 | 5.06 | not run |
 
-The tests ask for 0.6, 5 s and 2 s, so **they stay expected failures.** So does the recovery after a third of the nodes restart, which takes 26 to 65 s against 40.
+The tests ask for 0.6, 5 s and 2 s. So the crawl is now an ordinary test in `CascadeTest`, with little margin, and **the other two stay expected failures.** So does the recovery after a third of the nodes restart, which takes 26 to 65 s against 40.
 
 ## Patience
 
@@ -60,6 +61,7 @@ I also thought of letting a late node ask at once, and take it back if its peers
 | The same with `-XX:+AOTCompileEagerly` | 23.2 s. The quick compiler used 9.9 core-seconds |
 | Answering a long queue of handshakes in random order, so that two nodes seldom sign for one job | Worse in the simulator: 8.6 s against 6.4 and 6.8. Arrival order already puts each job's first dial first |
 | Packs wait only until memory is three eighths full | 0.53 against 0.57 |
+| Patience at once from a node that is starved | 0.63 and 0.66, against 0.63 and 0.65 |
 | The window for floods, even when most tables are busy | Others' p99 was 7.7 s against 5.3 |
 
 ## A kill in a burst, again

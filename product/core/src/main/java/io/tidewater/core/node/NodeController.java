@@ -346,8 +346,7 @@ final class NodeController implements Claims.Listener {
         }
         boolean lasts = now - uncrowdedNanos
                 > timing.failureTimeout().plus(timing.suspicion()).toNanos();
-        // Slow nodes take that much longer to replace one that has frozen, so its clients lose little by waiting as
-        // long.
+        // Slow nodes take that much longer to replace a frozen one, so its clients lose little by waiting.
         long millis =
                 Math.clamp(membership.delay().allowance().toMillis(), LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
         feed.setPatience(lasts ? Duration.ofMillis(millis) : Duration.ZERO);

@@ -83,8 +83,9 @@ class CascadeTest {
         });
     }
 
+    /** As in {@code scripts/trouble all-crawl}, the nodes are nearly full when calm, and are left just over a quarter of that. */
     @Test
-    void busyNodesThatAllCrawlKeepTheirShardsAndRecover() {
+    void busyNodesThatAllCrawlKeepTheirShardsServeMostOfTheirLoadAndRecover() {
         var rig = new Rig(Collections.nCopies(6, 0.25), Rig.SEED);
 
         Figures figures = rig.run(
@@ -92,6 +93,7 @@ class CascadeTest {
 
         assertSoftly(limits -> {
             limits.assertThat(figures.events().takeovers()).as("takeovers").isZero();
+            limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.6);
             limits.assertThat(figures.backIn()).as("back in").isFinite();
         });
     }
