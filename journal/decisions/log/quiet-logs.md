@@ -50,7 +50,15 @@ Scaled-down tests were the surprise. The simulator's trouble runs, where one job
 With `shards=0` a cluster has one for each node, until its nodes average 1 MB a second of offered load or 1,000 tablets. A given `shards` means what it did. The bench and `dev` give 12, so that no split falls into a measurement.
 A cluster that grows from three roots spreads its logs over fewer buckets than one from twelve, since each upper child only takes the next bucket.
 
-Two logs a node at the reference load were to be kept only if `dense-kill` allowed. That needs a quiet machine of 32 cores, and was not run. The [earlier runs](shards-per-node.md) had takeovers 0.2 to 0.6 s longer, so the default stays at four.
+Two logs a node at the reference load were to be kept only if `dense-kill` allowed. One pair was run at full size, with times in ms:
+
+| logs | cores that the host withheld | checkpoint p99 | write gap | append p50 | p99 | $ an hour, in a run too short for versions and maintenance |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 0.9 | 1,912 | 1,912 | 199 | 962 | 3.92 |
+| 6 | 0 | 2,043 | 1,350 | 212 | 664 | 2.66 |
+
+So the kill cost six logs nothing that one pair can show, where [earlier runs](shards-per-node.md) had takeovers 0.2 to 0.6 s longer. **The default stays at four all the same, which misses $3.50.**
+The median append passed its aim of 200 ms, and the checkpoints were no quicker on the quieter machine. And a calm burst, twice the load and thirty nodes, where each log would carry twice the bytes, have been run only with four.
 
 ## Heartbeats
 
@@ -61,6 +69,6 @@ What an idle cluster has left is $0.038 of heartbeats in two buckets, $0.011 of 
 
 ## What is left
 
-- Run `dense-kill` with six logs. If it allows, make `shards-per-node` 2 and the bench's first shards 6, which meets $3.50.
+- Run `dense`, `twice` and two more pairs of `dense-kill` with six logs. If they allow, make `shards-per-node` 2 and the bench's first shards 6, which meets $3.50.
 - A change of owner still lists every table's folder twice for orphans. One listing could serve several ended epochs, and a planned move could name the few tables that had uploads under way.
 - Shards never join, so a cluster that was loaded once keeps its logs.
