@@ -1,5 +1,7 @@
 # Azure and Google Cloud
 
+How do nodes speak to two more clouds, and how is that checked without either?
+
 ## The problem
 
 A team on Azure or Google Cloud could not use Tidewater. Neither store speaks enough of S3's API: Azure has its own, and Google's S3 mode has no

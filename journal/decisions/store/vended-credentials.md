@@ -1,5 +1,7 @@
 # Keys for one table
 
+How does an engine that cannot have its requests signed read one table and no other?
+
 ## The problem
 
 Trino cannot have its requests signed by a catalog, so it needed keys of its own, and those read every table. Warehouses that read several buckets have the same need.

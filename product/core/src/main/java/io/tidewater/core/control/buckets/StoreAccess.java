@@ -161,7 +161,6 @@ public final class StoreAccess {
         }
     }
 
-    /** A throttle is about a key or a bucket, and may have been earned by the peer's own trial. */
     /** A bucket that is short of bandwidth passes one node's trial and fails another's by chance. */
     private boolean isSlowForMost(Doubt doubt) {
         return doubt.trial instanceof Call.ProbeBucket probe
@@ -175,6 +174,7 @@ public final class StoreAccess {
                         > 0;
     }
 
+    /** A throttle is about a key or a bucket, and may have been earned by the peer's own trial. */
     private void tryHere(Doubt doubt) {
         inTime(doubt, trials.run(doubt.trial))
                 .whenComplete((_, failure) ->
