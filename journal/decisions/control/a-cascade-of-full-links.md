@@ -5,7 +5,8 @@
 ## The problem
 
 On thirty machines, calm bursts had a p99 of 7.7 and 8.2 s, a kill 26 s, and one table took no write for 57 s. Every row was right. Each machine's network was a tunnel that was 75 to 100% busy,
-so links filled at about a third of the nodes' rated capacity. The nodes' logs and threads showed several faults. **Each fix below has unit or simulator tests. None was timed alone on such machines.**
+so links filled at about a third of the nodes' rated capacity. Release 0.4 on the same machines had calm p99s of 9.5 and 5.7 s, so the tunnels limit both. But its median node took 2.9 s, against 4.7 to 5.5.
+The nodes' logs and threads showed several faults. **No fix below has been run on such machines.** The pause in touching the heap, the spacing of probes and the successor's rounds have no test of their own.
 
 ## Heirs were drained for what they had inherited
 
@@ -57,12 +58,16 @@ More trials in a row would only have made it rarer, and would have slowed the an
 
 Each is one run of the trouble rig with a burst, on seed 1, with small batches. Links are not full there, so these show only that placement stays quiet. A calm append takes 0.23 s.
 
-| thirty nodes | append p99, s | burst p99, s | takeovers | splits |
+| trouble, on thirty nodes unless it says otherwise | append p99, s | burst p99, s | takeovers | splits |
 | --- | --- | --- | --- | --- |
 | three killed in the burst, before the rule on splits | 0.23 | 2.75 | 51 | 12 |
+| the same, with that rule | 0.23 | 2.54 | 15 | 0 |
 | one frozen in the burst, before that rule | 0.23 | 2.28 | 16 | 4 |
 | one crawls from 2 s before the burst | 0.23 | 1.86 | 4 | 0 |
 | eight restarted, 3 s apart | 0.23 | 2.33 | 55 | 0 |
+| a hundred nodes: three restarted, then one crawls, and in the burst one freezes and ten are killed | 0.30 | 3.41 | 78 | 0 |
+
+The hundred moved about as many shards as the faults called for, and drained only the node that crawled. That run takes over ten minutes, so it is no test. The hot table's home was not examined, since the rig's tables have one tablet.
 
 ## What else grows with the cluster
 
@@ -73,6 +78,6 @@ These are from a calm run of a hundred nodes and a hundred buckets in the simula
 | Pings | 12 neighbours, and 40 others a second at most. Packets between nodes rose from 520 a second at six nodes to 1,040 at thirty and 1,155 at a hundred | Bounded |
 | Building a status for each ping | It walks every peer and every bucket, and took a quarter of the simulation's time | Left. About 1% of a core |
 | The placer and the routes | Under 3% of the simulation's time at rest | Fine |
-| Copies of heartbeats | One for each node and bucket: 33 PUTs a second for each node | See the entries on cost |
+| Copies of heartbeats | One for each node and bucket: 33 PUTs a second for each node | Those beyond the second bucket are now made every two minutes |
 | A start's test for copied buckets | Four GETs for each node and bucket, half of them in the first bucket. At thirty nodes and 80 buckets, a restart of all makes 290,000 | **Left.** The first bucket's heartbeats could be read once for all the comparisons |
 | A node without a standby asks every bucket for snapshots | One listing for each bucket | Left |

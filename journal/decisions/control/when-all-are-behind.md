@@ -11,7 +11,9 @@ so the rest had to come from having three nodes, or from size. The same waste sh
 
 I had four cores on a crowded machine. Three real nodes of one core each spend most of a restart compiling, so they could show counts and shares, and no gain in seconds.
 The figures below are from the simulator's `KnownStarvationTest` on seed 1, with its CPU added up by kind. They move by about a tenth when any change shifts the draws.
-[The performance page](../../../docs/performance.md) has the sum at full size.
+
+The sum was measured once at full size, with a host that withheld one core, and with the same day's cheaper appends and passes. **The gap beyond the outage was 10.6 s,** which still misses the aim.
+The nodes were up after 4.0 to 4.5 s, and then full for 7 s. The tests of the store took 1.3 to 1.4 s, joining 0.7 to 0.9 and the rest of the replay 1.0 to 1.5.
 
 ## What was wasted
 
@@ -68,10 +70,11 @@ I also thought of letting a late node ask at once, and take it back if its peers
 
 I profiled three real nodes in a calm burst and in one with a kill, at an eighth of the load. The socket, protocol, worker and commit threads took 677 samples in the first, and 660 in the second on two nodes.
 Code fell back from the optimizing compiler 177 times against 67, but the interpreted share did not rise. So a takeover adds no work worth removing, as [the earlier entry](a-kill-is-short-of-cores.md) found. Only a cheaper checkpoint helps.
+At full size `dense-kill` had a p99 of 1.9 s and a gap of 1.9 s, against aims of 1.5 and 1.2. With half as many logs it had 2.0 and 1.35 s. `slow-node` was not run again.
 
 ## What is left
 
-- **The start,** at 4.5 s, is nearly half of the aim. The tests of the buckets are a chain of about twenty round trips. They make about a hundred writes, which are not hedged, so one restart in four meets a stall of 1 to 3 s on some node.
+- **The start,** at 4 to 4.5 s, is nearly half of the aim. The tests of the buckets are a chain of about twenty round trips. They make about a hundred writes, which are not hedged, so one restart in four meets a stall of 1 to 3 s on some node.
 - **Fresh memory** cost an eighth of a real restart's CPU on this virtual machine. It could be touched while the cores idle during those tests.
 - **A job that has left a late relay writes to both nodes for good.** After a third of the nodes restart, packets cost 60% more than before, which is why that cluster stays behind. The old relay should become the spare.
 - **A flood's first half second** fills every connection's allowance, which is two seconds of a small node's work. No later rule can meet a p99 of 2 s.
