@@ -214,7 +214,7 @@ def test_a_wrong_name_right_or_address_is_refused_at_once(cluster: DevCluster, t
 
     tw.create_table("right.t", "id long")
     assert "namespace rihgt has no tables" in refusal("rihgt")
-    assert "must be a URL" in refusal("right", "--glue-endpoint", "glue", expect=2)
+    assert "must be a URL" in refusal("right", "--glue-endpoint", "glue")
     assert "cannot use Glue" in refusal("right", "--glue-endpoint", f"http://127.0.0.1:{free_port()}")
     assert "Set --every" in refusal("right", "--every", "2h")
     glue.intercept = lambda action: "AccessDeniedException" if action == "CreateTable" else None

@@ -8,7 +8,6 @@ import io.tidewater.cli.command.Group;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,7 @@ public final class CatalogCommand implements Group {
                 names = "--glue-endpoint",
                 paramLabel = "URL",
                 description = "In place of AWS's own in the configured region. Or set AWS_ENDPOINT_URL_GLUE.")
-        private @Nullable URI endpoint;
+        private @Nullable String endpoint;
 
         @Override
         protected Exit run(Session session, Terminal terminal) {
@@ -58,13 +57,7 @@ public final class CatalogCommand implements Group {
             } else if (every.compareTo(Duration.ofSeconds(1)) < 0) {
                 throw badUsage("--every must be at least 1s");
             }
-            String url = endpoint == null
-                    ? terminal.variable("AWS_ENDPOINT_URL_GLUE").orElse(null)
-                    : endpoint.toString();
-            if (url != null && !url.matches("https?://[\\w.:\\[\\]-]+/?")) {
-                throw badUsage("Glue's endpoint must be a URL such as https://glue.eu-west-1.amazonaws.com");
-            }
-            try (var glue = Glue.at(url == null ? null : URI.create(url))) {
+            try (var glue = Glue.at(Glue.endpointFor(endpoint, terminal::variable))) {
                 var sync = new GlueSync(session, glue, prefix, once ? Duration.ZERO : every);
                 // A wrong address, key or name ends the command. Later failures are likely to pass.
                 boolean isWhole = true;

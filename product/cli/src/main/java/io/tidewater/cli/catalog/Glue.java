@@ -14,8 +14,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -34,6 +38,7 @@ record Glue(GlueClient client) implements AutoCloseable {
     private static final String OWNER = "tidewater.table";
 
     private static final String METADATA_LOCATION = "metadata_location";
+    private static final Pattern URL = Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?");
 
     /** An entry is not as it was read, and nothing has been changed. */
     static final class Overtaken extends RuntimeException {
@@ -60,6 +65,31 @@ record Glue(GlueClient client) implements AutoCloseable {
         String metadataLocation() {
             return read.parameters().get(METADATA_LOCATION);
         }
+    }
+
+    /** Gives null for AWS's own. The keys of a store elsewhere are not tried on AWS unless somebody asks for that. */
+    static @Nullable URI endpointFor(@Nullable String flag, Function<String, Optional<String>> variables) {
+        Optional<URI> named = Optional.ofNullable(flag)
+                .or(() -> variables.apply("AWS_ENDPOINT_URL_GLUE"))
+                .map(Glue::parse);
+        boolean isStoreElsewhere = Stream.of("TIDEWATER_ENDPOINT", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+                .flatMap(name -> variables.apply(name).stream())
+                .anyMatch(url -> !URL.matcher(url).matches() || !S3Endpoint.isAws(URI.create(url)));
+        if (named.isEmpty() && isStoreElsewhere) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "the environment names a store that is not on AWS, so say where Glue is, with --glue-endpoint");
+        }
+        return named.orElse(null);
+    }
+
+    private static URI parse(String url) {
+        if (!URL.matcher(url).matches()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "Glue's endpoint must be a URL such as https://glue.eu-west-1.amazonaws.com");
+        }
+        return URI.create(url);
     }
 
     /** {@code AWS_ENDPOINT_URL} names the store, so it never counts here. */
