@@ -76,6 +76,18 @@ I suspected repeated scans, but both builds copy exactly the same rows. I did no
 **Smaller ones, none timed on its own:** a thread keeps its RSA `Signature`, whose set-up was 20 to 30 µs and is gone from the profile. The pool looks at its busy workers once, and only if a job is queued.
 A commit of parts finds their lists in memory, which is one trip of five.
 
+## At full size
+
+Single runs on quiet 32-core machines, not alternated. The later one has all of that day's other work too, and three zones, which make the socket loops dearer. `many-tables` and `whole-job` were not run again.
+
+| `dense --deployed` | before | after, with `--zones 3` | target |
+| --- | --- | --- | --- |
+| checkpoint p50; p99, ms | 804; 1,217 | 863; 1,120 | p99 800 |
+| the hot table | 1,105 to 1,692 in earlier runs | 925 | 800 |
+| CPU for a checkpoint, ms | 4.64 | 4.84 | 3 |
+| of which the optimizing compiler | 0.45 | 0.69 | |
+| append p99; the slowest | | 334; 677 | p99 350 |
+
 ## Why the targets are missed
 
 These are sums of the lines above, and were not measured at full size.
@@ -89,6 +101,7 @@ These are sums of the lines above, and were not measured at full size.
 
 ## What is left
 
+- **The optimizing compiler** is a seventh of a first burst's CPU. Here it ran mostly once the passes had ended. Whether it delays any checkpoint on a quiet machine, and what it compiles there, was not looked at.
 - **Feed the store sooner in `many-tables`.** Workers answer eight handshakes for each pass, so the buckets idle until the crowd is greeted. One for each pass might gain 0.1 s by arithmetic, but more jobs would dial twice after a kill. Not built.
 - **Let a job read its new file from the store** while the node is in a burst. That would save a node about 1.2 ms a job, mostly the relay. Python cannot check a small file's name, and each job would pay a handshake.
 - **A large reply leaves in writes of 64 kB,** since TLS stops at the socket's high-water mark. By estimate that is 0.1 ms a job.
