@@ -130,11 +130,11 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [What a node may send to a slow or silent bucket](decisions/store/bounds-for-each-bucket.md)
 - [Hedging and throttling](decisions/store/hedging-and-throttling.md) How are slow and throttled requests handled? (superseded in part)
 - [A node that can read a bucket but not write to it](decisions/store/losing-a-bucket.md) What if one node cannot write to a bucket?
-- [Azure and Google Cloud](decisions/store/other-clouds.md)
+- [Azure and Google Cloud](decisions/store/other-clouds.md) How do nodes speak to two more clouds, and how is that checked without either?
 - [Connections to the store](decisions/store/store-connections.md) How does a node connect to S3?
 - [The CPU of a checkpoint's uploads](decisions/store/store-threads.md) (of an unreleased commit)
 - [Striping over buckets](decisions/store/striping.md) Which bucket does a key go to? (superseded)
-- [Keys for one table](decisions/store/vended-credentials.md)
+- [Keys for one table](decisions/store/vended-credentials.md) How does an engine that cannot have its requests signed read one table and no other?
 
 ### Rows, Parquet and Iceberg
 

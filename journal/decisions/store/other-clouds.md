@@ -1,6 +1,6 @@
 # Azure and Google Cloud
 
-How do nodes speak to two more clouds, and how is that checked without either?
+*How do nodes speak to two more clouds, and how is that checked without either?*
 
 ## The problem
 
@@ -68,6 +68,7 @@ Before and after, alternately, on a shared machine whose noise is larger than an
 | the same, first burst | 1,450, 1,401, 1,466 | 1,408, 1,335, 1,578 |
 | `CommitLoad`, µs for a log write | 1,538, 1,623, 1,467 | 1,591, 1,429, 1,639 |
 | `StoreLoad`, seconds of CPU | 18.9, 18.1 | 19.2, 18.7 |
+| a node's start on a new cluster, in ms, with no start-up cache: one build without and with the credential libraries | 2,792, 2,538, 2,597 | 2,476, 2,526, 2,691 |
 | these classes in `client.jar` | 85 kB | 39 kB, since it now leaves the clouds' code out |
 
 A new cluster's first start takes one more round trip, in which it learns that it may delete before it writes anything.

@@ -1,6 +1,6 @@
 # Keys for one table
 
-How does an engine that cannot have its requests signed read one table and no other?
+*How does an engine that cannot have its requests signed read one table and no other?*
 
 ## The problem
 

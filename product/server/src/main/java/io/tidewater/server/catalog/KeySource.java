@@ -5,6 +5,6 @@ import java.util.List;
 
 /** Gets temporary keys that read some folders and nothing else. It blocks. */
 public interface KeySource {
-    /** @param bucket the number of the bucket whose store gives the keys */
+    /** Asks the store that holds the bucket with this number. */
     ReaderKeys.Keys toRead(int bucket, String purpose, List<String> folders);
 }
