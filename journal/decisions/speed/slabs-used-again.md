@@ -11,7 +11,7 @@ The plan was to move the rows off the heap. The collector's own log showed two d
 Those were the 8 MB slabs of logged rows, the owner's and the standby's. G1 frees a dead large array in any pause, but only if no old object points to it, and a packed generation's dead arrays still did.
 So only marking could free a slab. Above the threshold, each further large array then began a cycle, and most of those were undone.
 
-Packs, mirrored pieces and large log objects are large arrays too, about 300 MB between two pauses. Nothing old points to them, so the next pause frees them. They needed no pool.
+Packs, mirrored pieces and large log objects are large arrays too, about 300 MB between two pauses. Nothing old points to them, so the next pause frees them. They have no pool, and can still add up to the threshold: one node did so once, in the runs below.
 
 **A shrinking young generation.** `small-batches` keeps 225,000 to 300,000 appends in flight, and a pause copies them all. G1 took a long pause as a reason for a smaller young generation.
 That shortens nothing, since the survivors are the same. It went from 1.6 GB to about 0.4, so pauses came four times as often, and the survivors no longer fitted: each pause promoted 30 to 80 MB that died a second later.
@@ -58,7 +58,9 @@ A third of `dense` on two nodes with half the heap, for 80 s, once each on a cro
 | the collector's threads, thousandths of a core | 53 | 13 |
 | most memory of a node, MB | 3,170 | 3,100 |
 
-The pauses themselves were longer in the second run, 50 to 130 ms against 17 to 104. The host was then withholding a fifth of the machine's time, so these runs cannot say whether that is real.
+The pauses themselves were longer in the second run, 50 to 130 ms against 17 to 104. The host was then withholding a fifth of the machine's time, and a later run had 13 to 83 ms.
+
+That run had 100,000 rows a second on two nodes for 170 s. Each node's large arrays levelled off at 710 to 750 MB within a minute, and stayed there. Each began one cycle, for its code cache.
 
 `small-batches --rate 1.5` on two cores, with the same build, at about 100,000 rows a second in both:
 

@@ -19,7 +19,7 @@ The profiles here are from four cores of a crowded Zen 4 host, whose speed chang
 | A full node starves its optimizing compiler | below | left |
 
 **The cache.** Most of its threads' time is the kernel zeroing new pages of the page cache. Writing files of 512 MB one after another took 0.24 to 0.28 s of CPU a GB, and then suddenly 2.6. Overwriting took 0.16, and writing after a delete 0.23.
-So a page that this virtual machine has never touched costs ten times as much, presumably because the host must first back it. `twice` writes about 130 MB a second to caches, which at that price is 0.33 cores. We did not confirm it in a run of `twice` itself.
+So a page that this virtual machine has never touched costs ten times as much, presumably because the host must first back it. `twice` writes about 130 MB a second to caches, which at that price is 0.33 cores. The run below had 0.35, but was not profiled.
 A node that has run for some minutes has filled its page cache, and uses old pages. Dropping mirrored packs from the page cache would halve the growth, but a takeover would then read them from disk.
 
 **The compiler** runs at nice 15, so that it leaves a burst its cores. With the node full on two cores, 15% of the loop's and sockets' samples were still in unoptimized code half a minute into the load.
@@ -61,6 +61,26 @@ A connection with 16 calls under way now holds streams' batches until 45 ms befo
 With the cores exchanged, 620 jobs gave 335 µs before and 352 after, so the gain in CPU is within the noise. On three nodes at the main load every poll brings over 32 KiB, and nothing changes.
 If the nodes' clocks are tens of milliseconds apart, the hold misses the owner's beat, and adds about 27 ms on average, by arithmetic.
 
+## The sum
+
+`small-batches --rate 1.5` with the node on two cores, alternately. The host grew quieter from each run to the next, which favours the new build, so only the collector's columns are firm. Other changes landed between the two builds.
+
+| | rows a second | the collector, cores | its pauses from second 30 |
+| --- | --- | --- | --- |
+| before | 94,000; 161,000 | 0.22; 0.18 | 44; 35 |
+| after | 145,000; 192,000 | 0.09; 0.07 | 14; 16 |
+
+`twice --deployed` ran once at full size on a quiet machine, at d9d599c4e. The earlier runs were on other machines, and checkpoints got cheaper in between.
+
+| | earlier | now | target |
+| --- | --- | --- | --- |
+| cores between bursts | 5.4 and 5.46 | 4.59 | 3.6 |
+| checkpoint p99, ms | 2,783 and 3,541 | 2,682 | 2,000 |
+| append p99, ms | 634 and 1,218 | 525 | 500 |
+
+All three targets are missed. Of the 4.59 cores, socket loops take 1.57, workers 0.93, the cache 0.35 and the collector 0.07. The median append took 224 ms.
+`dense` took 2.23 cores just before these changes, so the cost now grows about as the load does. It has had no quiet run since without zones, and nor have `small-batches` on four cores and `one-node`.
+
 ## What is left
 
 No method is 3% of a node. These are the largest steps that remain, in cores at the main load, by estimate.
@@ -73,4 +93,4 @@ No method is 3% of a node. These are the largest steps that remain, in cores at 
 | Reviews, the stop watcher, written positions and warm connections | 0.01 to 0.03 each | |
 | A stream's neighbouring batches pass the loop as one | a quarter of `small-batches` | few real writers keep thirty one-row batches of one stream in flight |
 
-Packs were profiled and left. Zstandard is two fifths of them, dictionaries a sixth, and the first touch of each batch most of the rest.
+In `twice` the workers take four times what they do in `dense`, and we have not found how much of that is merges and how much is packing early for lack of memory. Packs were profiled and left. Zstandard is two fifths of them, dictionaries a sixth, and the first touch of each batch most of the rest.
