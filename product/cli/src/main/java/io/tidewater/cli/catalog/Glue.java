@@ -133,7 +133,7 @@ record Glue(GlueClient client) implements AutoCloseable {
 
     /** It looks first, since an administrator may have made the database, and kept that right. */
     void ensureDatabase(String database) {
-        var _ = call(() -> {
+        call(() -> {
             try {
                 return client.getDatabase(request -> request.name(database));
             } catch (EntityNotFoundException _) {
@@ -166,7 +166,7 @@ record Glue(GlueClient client) implements AutoCloseable {
                                 .map(Glue::columnOf)
                                 .toList()))
                 .build();
-        var _ = call(() -> {
+        call(() -> {
             try {
                 if (before == null) {
                     return client.createTable(
