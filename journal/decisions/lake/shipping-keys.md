@@ -58,9 +58,9 @@ Now a round is also due once a third of a table's rows, and at least 100,000, ar
 | rounds | hidden rows, sampled each minute | the node's cores |
 | --- | --- | --- |
 | every three commits | 15 to 52%, and twice over a half in 30 minutes | 0.14 |
-| also by wear | 15 to 33% in its first 14 minutes | 0.18 |
+| also by wear | 15 to 38% in 30 minutes | 0.14 |
 
-Both kept up. The nodes had `history` and `retention` of two minutes, to save disk.
+Both kept up, and ended with every row right. I expected the earlier rounds to cost more CPU, and one run of each shows no difference. The nodes had `history` and `retention` of two minutes, to save disk.
 
 ## Figures
 
@@ -91,6 +91,7 @@ The caches of keys could take another `metadata-memory` beside every budget. The
 
 - **Send clients the mask.** That is the tenfold gap in DuckDB, whose relation also holds the decoded rows in memory. It needs a new frame that clients ask for, positions that count hidden rows, and an anti-join on `file_row_number`.
 - **`get` decodes every column of a row group.** Testing the key first, or using the cache of keys, would cut most of that.
+- The history check's run that judges waits once had a checkpoint of 10.5 s, on a busy machine, where 10 s is allowed. The keyed tables add about 8% of its calls, and I did not separate the two causes.
 - The burst of 2,000 on three nodes, and a comparison with Paimon on one machine on one day.
 - The bench's whole jobs take no keyed table, and it has only the rule "last". The history check leaves keys out during upgrades.
 - `_delete` shows as a column of nulls in every scan.
