@@ -36,9 +36,12 @@ The settings' runs sent different shares through relays, so they show only that 
 **An eighth of the jobs never came home,** and I first blamed the hot table's large streams, whose share it matched. A run with only those had no such bytes. The cause was that an idle connection is not pinged, so a relay that had once been slow stayed slow for good.
 The simulator's jobs had only seen relays die. Asking a slow node for the routes now pings it.
 
+At full size on a quiet machine, one run of `dense --deployed --zones 3` cost $1.74 an hour in the bench's GiB, or $1.87 in the GB of the $7.30. Its checkpoint p99 was 1,120 ms, and the nodes used 2.79 cores.
+A run without zones, of a commit an hour older, had 1,217 ms and 2.23 cores. The socket threads made the difference: 1.24 cores against 0.75.
+
 ## What is left
 
-- 0.3 cores for 50,000 rows a second is more than compressing 7 MB should take. It includes more relaying and the bench's scrapes, and was not profiled. No run at the full load, and no burst, was timed with zones.
+- The half core was not profiled, and no pair of runs on one commit was made. Nor was it timed that a cluster without zones is as quick as before.
 - A job turns to its zone at its first append, and not when it opens a stream before it knows the routes. Jobs that all start in one second then shake hands together.
 - A bulk load now passes a relay's socket thread, which compresses it. That was not timed.
 - Nodes of 0.4 beside nodes with zones were not run. They ignore the header and the new fields.

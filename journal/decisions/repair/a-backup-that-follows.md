@@ -34,6 +34,8 @@ Half of the seeds with backups now run followers, which are killed, paused and o
 1. Seed 910173. I noted where a log ended at *any* reading. A reading for a table of several tablets can be the first to meet the children of a split, and looks at no other table there. The next round found those logs unmoved, and skipped rows for good. Only a reading of every table counts now.
 2. Seed 910421. A table had changed, and was dropped before its tablets were read together. Its old entry stayed under the new time. I had seen that case and judged it harmless, but a table in a backup must be whole or absent. It now counts as dropped.
 
+After both fixes, 229 fresh seeds with followers passed. So did one history check whose drill only followed, with real keyed tables, jobs and removals.
+
 ## Figures
 
 One run. Three nodes, two blob services with the `s3` profile, the load and the follower shared four cores of a busy machine. It was a sixteenth of `full`: 1,876 tables and 25,000 rows a second, with `merge-age=60s`, so ten times its share of files.
