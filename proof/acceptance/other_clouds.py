@@ -17,7 +17,7 @@ class Azurite:
         """`tls` has the variables with which scripts/azurite.py serves HTTPS."""
         port = free_port()
         command = [sys.executable, str(ROOT / "scripts/azurite.py"), str(port), "lake", "second", "vault"]
-        self.process = subprocess.Popen(command, env=CLEAN_ENV | (tls or {}), stdout=subprocess.PIPE)
+        self.process = subprocess.Popen(command, env={**CLEAN_ENV, **(tls or {})}, stdout=subprocess.PIPE)
         assert self.process.stdout and self.process.stdout.readline() == b"ready\n", "Azurite did not start"
         self.endpoint = f"{'https' if tls else 'http'}://127.0.0.1:{port}/tidewater"
         self.variables = {"AZURE_STORAGE_SERVICE_ENDPOINT": self.endpoint, "AZURE_STORAGE_KEY": AZURE_KEY}
