@@ -39,6 +39,8 @@ def write_secrets(folder: Path) -> None:
 def start_pod(name: str, port: int, folder: Path, store: str) -> subprocess.Popen:
     # One core, on which the JVM would choose another collector.
     fields = {"metadata.name": name, "metadata.namespace": "lake", "requests.cpu": "1"}
+    # The kubelet gives an empty value for a label that the pod lacks.
+    fields["metadata.labels['topology.kubernetes.io/zone']"] = "us-east-1a" if name.endswith("-0") else ""
     pod = Cluster()
     pod.env = {"TIDEWATER_STORE": "s3://lake/pods", **store_variables(store)}
 
