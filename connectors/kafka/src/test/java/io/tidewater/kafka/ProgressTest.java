@@ -47,6 +47,22 @@ class ProgressTest extends SinkScenarios {
     }
 
     @Test
+    void aZombieCommitsNoOffsetForRecordsThatNobodyHasStored() {
+        topic.writeIds(0, 2);
+        FakeWorker zombie = worker().catchUp();
+        topic.writeIds(2, 5);
+        zombie.poll();
+        worker().pollBefore(3).commit();
+
+        zombie.commit();
+
+        assertThat(ids(table)).isEqualTo(upTo(3));
+        assertThat(topic.committed).isLessThanOrEqualTo(3);
+        worker().catchUp();
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
     void aTaskThatAZombieHasFencedReadsAgainFromWhatItHadStored() {
         FakeWorker zombie = worker();
         topic.writeIds(0, 2);
@@ -88,6 +104,54 @@ class ProgressTest extends SinkScenarios {
         worker(latest).catchUp();
 
         assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void aConnectorThatStartsAtTheEndSkipsNothingOfARemadeTopicThatFeedsAnotherTable() {
+        String latest = "consumer.override.auto.offset.reset=latest";
+        FakeWorker first = worker(byKind, latest);
+        topic.write(Map.of("id", -1, "kind", "earlier"));
+        first.catchUp();
+        topic.makeAgain();
+        writeClicks(0, 1);
+        FakeWorker second = worker(byKind, latest);
+        writeClicks(1, 2);
+
+        second.catchUp();
+
+        assertThat(ids(namespace + ".earlier")).containsExactly(-1L);
+        assertThat(ids(table)).isEqualTo(upTo(2));
+    }
+
+    @Test
+    void aDeadLetterWhoseOffsetAnUncleanElectionReusesDoublesNothing() {
+        topic.writeIds(0, 1);
+        topic.write("text");
+        topic.writeIds(1, 2);
+        worker(DEAD_LETTERS).catchUp();
+        topic.electLeaderWith(1);
+        topic.writeIds(2, 5);
+        worker().catchUp();
+
+        reset();
+        worker().catchUp();
+
+        assertThat(ids(table)).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void recordsThatAreReadAgainAfterAnElectionBringNoDroppedTableBack() {
+        writeKinds("rare", "gone", "gone", "clicks");
+        worker(byKind).catchUp();
+        client.dropTable(namespace + ".gone");
+        topic.electLeaderWith(3);
+        topic.write(Map.of("id", 4, "kind", "rare"));
+
+        worker(byKind).poll().pollBefore(2).commit();
+        worker(byKind).catchUp();
+
+        assertThat(ids(namespace + ".rare")).containsExactly(0L, 4L);
+        assertThatThrownBy(() -> client.describeTable(namespace + ".gone")).hasMessageContaining("gone");
     }
 
     @Test

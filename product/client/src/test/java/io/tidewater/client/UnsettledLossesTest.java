@@ -38,6 +38,20 @@ class UnsettledLossesTest {
             job.writer.close();
             new FutureTask<>(job::append).run();
         }),
+        DOES_SO_IN_A_STAGE(false, job -> {
+            job.writer.close();
+            CompletableFuture.runAsync(job::append)
+                    .exceptionally(discarded -> null)
+                    .join();
+        }),
+        CLOSES_THE_WRITER_IN_A_THREAD_THAT_DIES(
+                false,
+                job -> inThread(() -> {
+                    try (TableWriter closing = job.writer) {
+                        job.fence();
+                        closing.append(ROW).join();
+                    }
+                })),
         ONLY_REOPENS(false, job -> job.lose().open()),
         READS_THE_OLD_CURSOR(false, job -> job.lose().writer.cursor()),
         READS_ANOTHER_STREAMS_CURSOR(

@@ -145,11 +145,10 @@ class DescriptionsTest {
 
     @Test
     void alertsAndDocsNameOnlyMetricsThatExist() throws IOException {
-        // The second group is of `backup --follow`, whose own test looks for its metrics.
-        String text = new YAMLMapper()
-                        .readTree(REPOSITORY.resolve("packaging/alerts.yml").toFile())
-                        .at("/groups/0")
-                + Files.readString(REPOSITORY.resolve("docs/monitoring.md"));
+        // The last group is of `backup --follow`, whose own test looks for the metrics from there on.
+        String text =
+                Files.readString(REPOSITORY.resolve("packaging/alerts.yml")).split("name: tidewater-backup", 2)[0]
+                        + Files.readString(REPOSITORY.resolve("docs/monitoring.md"));
         List<String> named = Pattern.compile("tidewater_\\w+")
                 .matcher(text)
                 .results()

@@ -79,6 +79,18 @@ abstract class StoreContract {
     }
 
     @Test
+    void putIfAbsentSaysWhetherItStoredAndLeavesAnExistingObjectAlone() {
+        try (CloudStore store = connect(BUCKET, secret())) {
+            // It retries, since Google throttles a key's second write, and MinIO drops the connection after a 412.
+            var bucket = new BlockingBucket(store.stripes().getFirst());
+
+            assertThat(bucket.putIfAbsent("log/0", new byte[] {1})).isTrue();
+            assertThat(bucket.putIfAbsent("log/0", new byte[] {2})).isFalse();
+            assertThat(bucket.get("log/0")).contains(new byte[] {1});
+        }
+    }
+
+    @Test
     void aSignedUrlReadsOneObjectAndDoesNothingElse() throws Exception {
         try (CloudStore store = connect(BUCKET, secret())) {
             Bucket bucket = store.stripes().getFirst();

@@ -186,7 +186,9 @@ public final class TrueHistory {
         }
         ShardState shardState = chronicle.shardState;
         LogRecord.Claim claim = shardState.claim();
+        // After a split the next position stays free for ever, while the children go on.
         if (claim != null
+                && !shardState.isSplit()
                 && claim.address().equals(read.sender().name())
                 && (chronicle.writer == null || chronicle.writer.equals(read.sender()))
                 && read.key().equals(shardState.keyAt(shardState.position() + 1))) {

@@ -48,6 +48,7 @@ public final class Machine {
     private Duration clockError = Duration.ZERO;
     private int newestLevel;
     private int crawls;
+    private String refusal = "";
     private Host host;
     private Node node;
     private NodeMemory memory;
@@ -73,6 +74,11 @@ public final class Machine {
 
     public @Nullable String zone() {
         return zone;
+    }
+
+    /** What the node said when it last could not start. */
+    public String refusal() {
+        return refusal;
     }
 
     public Disk disk() {
@@ -173,7 +179,8 @@ public final class Machine {
         launched.watchProcessors(process::processorTime);
         launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
-        process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {
+        process.execute(() -> launched.start().thenRun(port::serve).exceptionally(why -> {
+            refusal = String.valueOf(why.getMessage());
             kill();
             world.after(Duration.ofSeconds(1), this::start);
             return null;

@@ -75,6 +75,26 @@ class LazyPublishingTest {
     }
 
     @Test
+    void byDefaultALookUpFindsARowWithinAMergeAge() {
+        try (var usual = new Story(Story.hasty(), 1)) {
+            usual.write(1);
+            usual.pass(600);
+
+            assertThat(usual.rowsInBase()).isOne();
+        }
+    }
+
+    @Test
+    void byDefaultATableThatNobodyAsksForIsPublishedWithinSixteenMergeAges() {
+        try (var brisk = new Story(Story.hasty().mergeAge(Duration.ofSeconds(30)), 1)) {
+            brisk.write(1);
+            brisk.pass(16 * 30);
+
+            assertThat(brisk.tablet(0).home().published()).containsExactly(1L);
+        }
+    }
+
+    @Test
     void belowLevel5ATableThatNobodyAsksForIsPublishedWithinAMergeAge() {
         try (var old = Story.atLevel(4, Story.hasty(), 1)) {
             old.write(1);

@@ -59,6 +59,8 @@ class UpgradeTest {
 
         old.beatFor(30);
         assertThat(allButTheOldHeartbeat()).containsExactlyEntriesOf(before);
+        assertThat(first.refusal())
+                .contains("an earlier one at " + OldNode.ADDRESS + ", and has changed nothing", "stop every old node");
 
         story.until(this::isUpgraded);
         assertThat(story.rows()).isEqualTo(5);
@@ -143,6 +145,7 @@ class UpgradeTest {
         story.cluster.machines().forEach(Machine::start);
         story.pass(90);
         assertThat(allButTheOldHeartbeat()).containsExactlyEntriesOf(before);
+        assertThat(first.refusal()).contains("needs every bucket");
 
         outage.lift();
         assertThat(story.rows()).isEqualTo(5);

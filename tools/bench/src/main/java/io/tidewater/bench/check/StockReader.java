@@ -2,6 +2,7 @@ package io.tidewater.bench.check;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.bench.history.RowIds;
+import io.tidewater.bench.plan.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -59,6 +60,10 @@ final class StockReader {
                 table.newScan().useSnapshot(receipt.snapshotId()).planFiles()) {
             var planned = new ArrayList<FileScanTask>();
             tasks.forEach(planned::add);
+            if (table.schema().findField(Keys.COLUMN) == null
+                    && planned.stream().anyMatch(task -> !task.deletes().isEmpty())) {
+                throw new IllegalStateException("a table without a primary key has delete files");
+            }
             planned.stream()
                     .gather(Gatherers.mapConcurrent(
                             FILES_AT_ONCE,

@@ -102,7 +102,7 @@ class LoggedBatchesTest {
         ByteBuffer batch =
                 ByteBuffer.wrap(object).slice(random.nextInt(100), 100).position(random.nextInt(99));
         batch.put(batch.position(), (byte) random.nextInt(1, 100));
-        int schemaId = random.nextInt(3);
+        int schemaId = random.nextInt(-1, 3);
         slabs.keep(batch, BUSY, batches, ++position, schemaId, batch.get(batch.position()));
         return new LoggedRows(position, schemaId, batch);
     }
