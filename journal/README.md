@@ -329,6 +329,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A reading of the tests that changed with removals and the speed work](decisions/testing/reading-of-the-tests-for-removals-and-speed.md)
 - [A reading of the tests that the last fixes of 0.4 changed](decisions/testing/reading-of-the-tests-of-the-last-fixes-of-0.4.md)
 - [A reading of the tests that the fixes of 0.4 changed](decisions/testing/reading-of-the-tests-that-0.4-changed.md)
+- [A reading of the tests that 0.5 changed](decisions/testing/reading-of-the-tests-that-0.5-changed.md)
 - [A second reading of the tests that changed with format 3](decisions/testing/second-reading-of-format-3s-tests.md)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
 - [A simulator that runs the real classes](decisions/testing/simulator.md) Why simulate the real classes?
