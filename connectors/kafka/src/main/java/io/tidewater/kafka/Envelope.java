@@ -82,14 +82,21 @@ final class Envelope {
         key.forEach((name, own) -> {
             Object other = values.putIfAbsent(name, own);
             // A tombstone would then delete another row than this one.
-            if (other != null
-                    && !Objects.deepEquals(own, other)
-                    && !other.toString().equals(String.valueOf(own))) {
+            if (other != null && !isSame(own, other)) {
                 throw new BadRowException("the record's key has " + own + " here, and its value " + other).within(name);
             }
         });
         boolean isTyped = schema != null || (given == null && record.key() instanceof Struct);
         return new Row(record, isTyped ? withKey(schema, record, key) : null, values, List.copyOf(key.keySet()));
+    }
+
+    /** A decimal of variable scale is a struct that holds bytes, which a map's own comparison takes by identity. */
+    private static boolean isSame(@Nullable Object one, @Nullable Object other) {
+        if (one instanceof Map<?, ?> members && other instanceof Map<?, ?> others) {
+            return members.keySet().equals(others.keySet())
+                    && members.keySet().stream().allMatch(name -> isSame(members.get(name), others.get(name)));
+        }
+        return Objects.deepEquals(one, other) || String.valueOf(one).equals(String.valueOf(other));
     }
 
     @SuppressWarnings("unchecked") // As for values.

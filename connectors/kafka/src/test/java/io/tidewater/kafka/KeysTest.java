@@ -223,6 +223,24 @@ class KeysTest extends SinkScenarios {
     }
 
     @Test
+    void aDecimalOfVariableScaleMayBeTheKey() {
+        keyField = """
+                {'field': 'id', 'type': 'struct', 'name': 'io.debezium.data.VariableScaleDecimal',
+                 'fields': [{'field': 'scale', 'type': 'int32'}, {'field': 'value', 'type': 'bytes'}]}""";
+        String one = "'id': {'scale': 0, 'value': 'AQ=='}";
+        String other = "'id': {'scale': 1, 'value': 'GQ=='}";
+        String event = "'op': 'c', 'source': {}, 'after': {%s, 'name': 'a'}";
+        write(one, event.formatted(one));
+        write(other, event.formatted(other));
+        write(one, "'op': 'd', 'source': {}");
+        worker(DEBEZIUM).catchUp().kill();
+        assertThat(rows()).containsExactly("2.5 a");
+
+        write(one, event.formatted(other));
+        assertStops("the record's key has");
+    }
+
+    @Test
     void aPlainTopicFillsATableWithAKeyOfEachKind() {
         topic.writeJson("{\"id\": 1, \"v\": 2, \"name\": \"first\"}");
         topic.writeJson("{\"id\": 1, \"v\": 3, \"name\": \"highest\"}");
