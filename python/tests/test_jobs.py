@@ -1,9 +1,14 @@
 """What a job with several outputs commits, and what it refuses."""
 
+import importlib
 import sys
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from pathlib import Path
+from threading import Event
+from types import SimpleNamespace
 from typing import Any
 
 import duckdb
@@ -166,6 +171,24 @@ def test_a_query_that_the_job_appends_has_read_its_sources(line: Pipeline, query
     with line.open() as job:
         assert job.new_rows(line["a"]).count() == 0
     assert line.outputs()[0] == result
+
+
+def test_an_append_waits_for_another_threads_import_of_duckdb(
+    line: Pipeline, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gate = SimpleNamespace(reached=Event(), opened=Event())
+    monkeypatch.setitem(sys.modules, "gate", gate)
+    monkeypatch.delitem(sys.modules, "duckdb")
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "duckdb.py").write_text("import gate\ngate.reached.set()\ngate.opened.wait()\nDuckDBPyRelation = set\n")
+    with line.open() as job, ThreadPoolExecutor(2) as threads:
+        threads.submit(importlib.import_module, "duckdb")
+        gate.reached.wait()
+        appended = threads.submit(job.append, line["x"], [{"id": 7}])
+        wait([appended], timeout=0.2)  # gives a failure its chance
+        gate.opened.set()
+        appended.result()
+    assert line.outputs() == [[7], []]
 
 
 def test_a_count_with_another_filter_needs_a_mark_which_may_come_first(line: Pipeline) -> None:

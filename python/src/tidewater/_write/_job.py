@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -16,6 +15,7 @@ from .._net._protocol import JOB_RECORDS, Message
 from .._net._router import Router
 from .._net._session import Session
 from .._net._timing import together
+from .._optional import if_imported
 from .._read._checkpoint import Checkpoints
 from .._read._results import Receipt, Scan
 from .._tables import Tables
@@ -222,7 +222,7 @@ class Job:
     @contextmanager
     def _noting_sources_of(self, rows: object) -> Iterator[None]:
         """DuckDB tells nobody how a query ended. So a query has read a scan only if the job ran it to its end."""
-        duckdb = sys.modules.get("duckdb")
+        duckdb = if_imported("duckdb")
         scans = self._scans() if duckdb and isinstance(rows, duckdb.DuckDBPyRelation) else []
         before = [(scan._last_read, scan._last_read.opened_in_duckdb) for scan in chain.from_iterable(scans)]
         yield
