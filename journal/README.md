@@ -344,6 +344,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Fresh seeds and the older mutations, on the histories of 0.5](decisions/testing/trying-fresh-seeds.md)
 - [Trying jobs and checked replacements: the nodes held, and the clients guessed wrongly what a job had read](decisions/testing/trying-jobs.md)
 - [Trying the Kafka sink's progress and Spark's `once`](decisions/testing/trying-kafka-and-spark.md)
+- [Trying primary keys: the tables held, and the recipe for a database made wrong copies](decisions/testing/trying-keys.md)
 - [Trying late copies, exits and rights](decisions/testing/trying-late-copies-and-rights.md)
 - [Trying loads and values](decisions/testing/trying-loads.md) Does exit 0 mean that every row is stored with its values?
 - [Trying backups, restores, new endpoints and upgrades](decisions/testing/trying-restores.md)

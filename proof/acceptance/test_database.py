@@ -23,11 +23,12 @@ from tidewater import TidewaterError
 from conftest import running
 from harness import ROOT, SERVERS, DevCluster, answers, wait_until
 from kafka_cluster import Kafka, ask_worker
+from known import known, the_fault
 from postgres import Postgres
 from test_kafka import await_failure
 
 MANUAL = (ROOT / "docs/databases.md").read_text()
-[WHOLE_ROWS] = re.findall(r"```sql\n(.*?)```", MANUAL, re.DOTALL)
+[PUBLICATION, WHOLE_ROWS] = re.findall(r"```sql\n(.*?)```", MANUAL, re.DOTALL)
 LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 400) n)"
 
 # Each column of `orders`, with a value and what a reader of the copy must find for it.
@@ -62,6 +63,7 @@ class Copy:
         self.next_id = 1000
         shutil.copy(ROOT / "connectors/kafka/target/plugin/tidewater-kafka.jar", kafka.plugins)
         shutil.copytree(SERVERS / "debezium-connector-postgres", kafka.plugins / "debezium")
+        postgres.run(PUBLICATION)
         self.worker = kafka.start_worker("first")
 
     def submit(self, name: str, more: dict[str, object], called: str | None = None) -> None:
@@ -135,7 +137,12 @@ def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> N
         create table items (order_id int, day date, n int not null, primary key (order_id, day));
         insert into orders (id, n, body, old) select n, n, {LARGE}, 'x' from generate_series(0, 199, 10) n;
         insert into orders (id, {", ".join(names)}) values (-1, {values});
-        insert into items values (1, '2026-01-02', 0)""")
+        insert into items values (1, '2026-01-02', 0);
+        create table parts (id numeric primary key, n int, twice int generated always as (2 * n) stored)
+            partition by range (id);
+        create table low partition of parts for values from (0) to (10);
+        create table high partition of parts default;
+        insert into parts values (1, 1), (2, 2), (3, 3)""")
     copy.submit("postgres", {"topic.creation.default.partitions": 3})
     copy.submit("shop", {})
 
@@ -147,6 +154,8 @@ def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> N
     copy.postgres.run(f"insert into orders (id, {', '.join(names)}) values (-2, {values})")
     copy.change()
     check("old")
+    copy.postgres.run("update parts set id = 11.5, n = 5 where id = 1; delete from parts where id = 2")
+    copy.await_equal("parts", "n, twice")
     # One row came by the snapshot, and one from the database's log.
     typed = copy.dev.read_through_catalog("shop.orders").sort_by("id").slice(0, 2).select(names).to_pylist()
     assert typed == [{name: found for name, (_, found) in zip(names, TYPES.values(), strict=True)}] * 2
@@ -254,3 +263,20 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
     copy.await_equal("large0", "id, n, body")
     copy.postgres.run("update large0 set n = 3")
     copy.await_equal("large0", "id, n, body")
+
+
+@known("Debezium does not declare every default, so the sink cannot tell that earlier rows got one")
+def test_a_new_array_with_a_default_stops_the_copy(copy: Copy) -> None:
+    copy.postgres.run("create table orders (id int primary key); insert into orders values (1)")
+    copy.submit("postgres", {})
+    copy.submit("shop", {})
+    copy.await_equal("orders", "id")
+    copy.postgres.run("alter table orders add tags text[] default '{a}'; insert into orders values (2)")
+
+    def has_stopped() -> bool:
+        return "add-column" in str(ask_worker(copy.worker, "GET", "/connectors/shop/status"))
+
+    wait_until(lambda: has_stopped() or copy.client.scan("shop.orders").count() == 2, "the event")
+    stopped = has_stopped()
+    with the_fault():
+        assert stopped
