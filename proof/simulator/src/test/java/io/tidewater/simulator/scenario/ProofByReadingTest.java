@@ -5,6 +5,7 @@ import static io.tidewater.simulator.scenario.Story.reading;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Counters.Count;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Look-ups prove ownership by a shared read (rule R6). The auditors fail any answer that has no proof from after its request. */
 class ProofByReadingTest {
@@ -68,6 +71,24 @@ class ProofByReadingTest {
             assertThat(table.receipt().published()).containsExactly(1L);
         }
         assertThat(old.count(Count.CLAIMS_LOST)).isPositive();
+    }
+
+    /** With the short retention of {@link FencingTest}, these same questions are proved by a write. */
+    @ParameterizedTest
+    @MethodSource("io.tidewater.simulator.scenario.FencingTest#questionsAboutNow")
+    void aDeposedOwnerWhoseReceiptsAreFreshAnswersNothing(Call<?> question) {
+        story.write(1);
+        story.checkpoint();
+        story.pass(3);
+        Machine old = story.owner();
+        long deposedFrom = old.host().wallMillis();
+        story.estrange(old);
+        story.awaitOwnerOtherThan(old);
+        old.setClockError(Duration.ofMillis(deposedFrom - old.host().wallMillis()));
+
+        Reply reply = story.await(story.ask(old, question));
+
+        assertThat(reply).extracting("code").isEqualTo(ErrorCode.MOVED);
     }
 
     @Test
