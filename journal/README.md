@@ -348,6 +348,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Trying late copies, exits and rights](decisions/testing/trying-late-copies-and-rights.md)
 - [Trying loads and values](decisions/testing/trying-loads.md) Does exit 0 mean that every row is stored with its values?
 - [Trying backups, restores, new endpoints and upgrades](decisions/testing/trying-restores.md)
+- [Trying shared reads and versions on demand](decisions/testing/trying-shared-reads-and-versions-on-demand.md) Do the promises still hold, now that a read proves ownership, merges wait for a version, slabs are used again and tables have keys?
 - [Trying the new refusals, and checking the tests that changed with them](decisions/testing/trying-the-new-refusals.md)
 - [Trying the promises on level 5](decisions/testing/trying-the-promises.md) Do the promises still hold, now that the log is flat, buffers are used again and commits are filled in from templates?
 - [Verdicts on the tests that were loosened before 0.4](decisions/testing/verdicts-on-loosened-tests.md)
