@@ -178,7 +178,16 @@ public final class Backup implements Source.Sink {
                         throw refusal(backup.locationOf("") + " holds the backup of another cluster, at "
                                 + last.get().entry().from() + ". Give this one a prefix of its own");
                     }
-                    return runs.begin(last, entry);
+                    // The next number is that follower's tag, and a run takes stock only of the copies tagged below its
+                    // own.
+                    boolean isNextATag = !Follower.isAuthorOf(entry)
+                            && last.map(Runs.Run::entry)
+                                    .filter(newest -> newest.result() == null && Follower.isAuthorOf(newest))
+                                    .isPresent();
+                    return runs.begin(last, entry)
+                            .thenCompose(begun -> isNextATag && begun.isPresent()
+                                    ? runs.begin(begun, entry)
+                                    : Futures.completed(begun));
                 })
                 .thenCompose(begun -> begun.map(Futures::completed).orElseGet(() -> begin(runs, entry, backup)));
     }

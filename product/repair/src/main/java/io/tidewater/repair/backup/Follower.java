@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Follower {
     private static final int MOST_SHARDS = 1000;
 
+    /** Only the ids that a follower gives have it. */
+    private static final String ID_MARK = ".";
+
     /** A run lists every copy, so it waits until there is a changed table or a new pack for every so many. */
     private static final int RUN_COSTS_LESS_BY = 20;
 
@@ -100,7 +103,11 @@ public final class Follower {
         this.loop = loop;
         this.listener = listener;
         this.runs = new Runs(backup, Backup.RUNS);
-        this.id = Long.toHexString(loop.random().nextLong()) + ".";
+        this.id = Long.toHexString(loop.random().nextLong()) + ID_MARK;
+    }
+
+    static boolean isAuthorOf(RunEntry entry) {
+        return entry.id().contains(ID_MARK);
     }
 
     /** It ends only by failing: another has taken over, or the cluster is damaged. The backup then stays as it was. */

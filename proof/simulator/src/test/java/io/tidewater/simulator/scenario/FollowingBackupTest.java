@@ -141,6 +141,22 @@ class FollowingBackupTest {
         assertThat(story.await(backups.restore())).containsOnlyKeys(ORDERS, new TableName("shop", "table_1"));
     }
 
+    @Test
+    void theFirstRunAfterAFollowerErasesWhatThatHadCopied() {
+        follow(SELDOM);
+        commitARow();
+        story.write(1);
+        catchUp();
+        story.await(story.client.drop(ORDERS));
+        follower.kill();
+        story.pass(5);
+        assertThat(backups.vault().objects().keySet()).anyMatch(key -> key.startsWith("files/"));
+
+        story.await(backups.backUp(new Host(story.world, "backup")));
+
+        assertThat(backups.vault().objects().keySet()).noneMatch(key -> key.startsWith("files/"));
+    }
+
     private void follow(Duration runs) {
         follower = new Host(story.world, "follower");
         reached = backups.follow(
