@@ -39,7 +39,11 @@ CLOUD_VARIABLES = ("TIDEWATER_", "AWS_", "AZURE_", "MSAL_", "GOOGLE_", "STORAGE_
 CLEAN_ENV = {key: value for key, value in os.environ.items() if not key.startswith(CLOUD_VARIABLES)}
 
 # A reader that overlooks its key then fails, and does not ask the machine for an identity.
-CLEAN_ENV |= {"AZURE_TOKEN_CREDENTIALS": "EnvironmentCredential", "NO_GCE_CHECK": "true"}
+CLEAN_ENV |= {
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "AZURE_TOKEN_CREDENTIALS": "EnvironmentCredential",
+    "NO_GCE_CHECK": "true",
+}
 
 # A node that lives for 20 s spends most of its processor time in the optimizing compiler, so most tests run without it.
 # A file that sets DEPLOYED_JVM runs with the flags that users have, as the scenarios and the history check always do.
