@@ -341,6 +341,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
 - [Trying column changes, filters on fields and allow-null](decisions/testing/trying-columns.md)
+- [Trying followers, other clouds and usage: every restore was exact, and one erasure left rows in the backup](decisions/testing/trying-followers-clouds-and-usage.md)
 - [Fresh seeds and the older mutations, on the histories of 0.5](decisions/testing/trying-fresh-seeds.md)
 - [Trying jobs and checked replacements: the nodes held, and the clients guessed wrongly what a job had read](decisions/testing/trying-jobs.md)
 - [Trying the Kafka sink's progress and Spark's `once`](decisions/testing/trying-kafka-and-spark.md)
