@@ -7,6 +7,7 @@ import io.tidewater.cli.terminal.Terminal;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -58,11 +59,13 @@ public final class CommandRehearsal {
                 "checkpoint T",
                 "scan T",
                 "manifest T",
-                "status",
-                "status T",
                 "shard list")) {
             run(words.replace("T", TABLE).split(" "));
             run((words.replace("T", TABLE) + " --json").split(" "));
+        }
+        // On a busy machine the cluster may rightly be called unhealthy, which trains the cache just as well.
+        for (String words : List.of("status", "status --json", "status T", "status T --json")) {
+            exitOf(OutputStream.nullOutputStream(), words.replace("T", TABLE).split(" "));
         }
         expect(Exit.FAILED, "scan", TABLE + "s");
         run("table", "drop", TABLE, "--yes");
@@ -78,6 +81,13 @@ public final class CommandRehearsal {
 
     private byte[] expect(Exit exit, String... arguments) {
         var out = new ByteArrayOutputStream();
+        if (exitOf(out, arguments) != exit) {
+            throw new IllegalStateException("failed: tidewater " + String.join(" ", arguments));
+        }
+        return out.toByteArray();
+    }
+
+    private Exit exitOf(OutputStream out, String... arguments) {
         var terminal = new Terminal(
                 InputStream.nullInputStream(),
                 out,
@@ -85,9 +95,6 @@ public final class CommandRehearsal {
                 environment,
                 Clock.systemUTC(),
                 new Terminal.Watched(false, false));
-        if (Cli.run(terminal, arguments) != exit) {
-            throw new IllegalStateException("failed: tidewater " + String.join(" ", arguments));
-        }
-        return out.toByteArray();
+        return Cli.run(terminal, arguments);
     }
 }
