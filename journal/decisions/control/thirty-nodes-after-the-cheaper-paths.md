@@ -24,7 +24,8 @@ The smallest cluster that carries the load is the earlier one: 30 nodes, 20 stor
 
 **Every row was right, and every target for waiting was missed by far. The machines' network was the first wall, for 0.4 as well. Our own reactions to a full link then made it worse.**
 
-The build was 1f2750fd3, with the earlier rig and the same sizes of machine. The runs took 218 core-hours. About 50 of those were lost to a control whose start-up cache took longer to make than the rig would wait.
+The build was 1f2750fd3, with the earlier rig and the same sizes of machine. The runs took 218 core-hours. About 45 of those were lost to a first try at the control.
+**No node in this entry had its start-up cache.** The cache is trained by a run of the bench, and the rig's patched bench waits for a signal that nobody gave it. I miscounted the caches, then blamed slow machines, and found the cause only after the last run.
 Waits are in seconds. Withheld cores are those of the mean node and of the worst.
 
 | run | burst | p50 | p99 | the median node's p99 | hot table | withheld |
@@ -43,7 +44,7 @@ Waits are in seconds. Withheld cores are those of the mean node and of the worst
 | --- | --- | --- | --- | --- |
 | 1 | 0.34; 9.2 | 57 | up to 8 | 134 |
 | 2 | 0.35; 5.5 | 33 | up to 8 | 128 |
-| 0.4, without its start-up cache | 0.27; 3.0 | 79 | none | 120 |
+| 0.4 | 0.27; 3.0 | 79 | none | 120 |
 
 Each run read back 6,000 tables, and found nothing lost, doubled or wrong. The hot table was not among them. Only two nodes were rolled: they took 13 and 8 s to stop, and 25 and 63 s to be ready.
 The narrow store had 86 Mbit/s from second 168, and the slow node ran for 20 ms in every 100 from second 160.
@@ -64,7 +65,7 @@ We cannot tell from these runs whether the machines or 0.4 had become slower.
 
 ## What we did to ourselves
 
-The median node was 1.7 times as slow as 0.4's, on the same machines within half an hour. The logs showed five causes, and all five were [changed afterwards](a-cascade-of-full-links.md). **None of those changes has run on thirty machines.**
+The median node was 1.7 times as slow as 0.4's, on the same machines within half an hour. The logs showed five causes, and all five were [changed afterwards](a-cascade-of-full-links.md).
 
 1. **Draining cascaded.** A node with more shards had a fuller link, so its log writes were late and it was drained. Its shards filled the next node's link. Four to eight of the thirty stood idle for most of both runs.
 2. **Steal counted while a node was idle.** Three nodes were drained before there was any load.
@@ -74,12 +75,6 @@ The median node was 1.7 times as slow as 0.4's, on the same machines within half
 
 A burst's raw pages also cost bytes, which is the wrong trade on a full link. We did not measure that share.
 
-## What the next run must do
-
-- Run the same stories on the new code, beside 0.4, and read the hot table.
-- Run half the load too. Only then does the tunnel leave room to see the product's own tail.
-- Make each build's caches in a call of their own. 0.4's took over 150 s on six cores.
-
 The rig, its patch to the bench and its judge are in f24b64f05.
 
 ## The second question
@@ -87,3 +82,36 @@ The rig, its patch to the bench and its judge are in f24b64f05.
 The five changes were made against the simulator, which has no tunnel. One machine cannot fill thirty links.
 
 **Do they stop the cascades on the same machines, and what is the tail when the links have room?** That takes the same cluster for two runs: the kill and the freeze at the full load, and the roll and the narrow store at half of it.
+
+## The second answer
+
+**The cascades are gone, and the longest gap fell from 57 s to 10. At the full load the targets are still missed by two or three times. At half of it, calm bursts and a rolling restart meet them.**
+
+The build was dc105a152, on other machines of the same sizes. The runs took 124 core-hours. They hold an hour of everyone's changes, so no gain can be given to one of them.
+
+| load | burst | p50 | p99 | the median node's p99 | hot table | withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| full | first | 1.38 | 4.52 | 2.20 | 5.7 | 0.11, 1.4 |
+| full | second | 1.73 | 5.44 | 2.91 | 9.4 | 0.16, 1.3 |
+| full | one frozen | 1.57 | 6.23 | 3.20 | 8.8 | 0.15, 1.6 |
+| full | two killed | 1.76 | 6.54 | 2.78 | 8.5 | 0.14, 1.8 |
+| half | four during a rolling restart | 0.71 to 0.80 | 1.91; 1.92; 1.50; 1.82 | 0.9 to 1.5 | 1.9 to 2.4 | 0.11, 1.0 |
+| half | a slow node and a narrow store | 0.76 | 21.98 | 21.96 | 1.8 | 0.11, 0.7 |
+
+Only two nodes died, since the hot table's owner was one of the two that the rig always kills, and the other had been drained. So this kill was milder than the first.
+
+| load | append p50; p99 | the median second's p99 | longest gap | nodes drained at once | shards at the end | a node's cores between bursts |
+| --- | --- | --- | --- | --- | --- | --- |
+| full | 0.25; 1.8 | 0.69 | 9.8 | up to 3 | 120 | 1.21 |
+| half | 0.23; 0.44 | 0.36 | 7.4 | up to 4 | 120 | 0.86 |
+
+At half the load, no second of the roll had an append p99 over 0.8 s, except the first of a burst, at up to 1.1 s. The slow node then cost five seconds with a p99 of up to 5.4 s.
+The runs read back 6,000 and 3,000 tables, and found nothing wrong. The hot table was again not among them.
+
+## What is left
+
+1. **A narrow store holds up its share of every node's checkpoints.** It had 43 Mbit/s, about a fifth of its use. Nothing cascaded, and appends went on, but a twentieth of the tables have their files there, so they set the p99. A pass would have to send its data file to another bucket.
+2. **Two or three nodes still make the tail,** with little withheld. Their machines used nearly five cores, so their tunnels were probably full. The placer counts rows and appends, and cannot see a full link.
+3. **A node takes a minute to roll:** 8 to 10 s to stop, and 53 to 56 s to be ready, here without its cache. Thirty would take half an hour.
+4. **Bytes.** A node sends the store over twice what it takes from jobs. On these machines that is the limit, and CPU is not.
+5. The next run must train the caches with an unpatched bench, read the hot table, and try twenty nodes.
