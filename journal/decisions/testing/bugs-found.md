@@ -234,3 +234,10 @@ The test of nodes with full disks failed twice with no cache miss counted. Readi
 mends that, but I took it for the cause without checking, and the test failed again. Ten runs side by side had 1 to 13 misses: a flood's passes mostly take
 their rows from memory before the pack is stored, and sometimes all do. The test now also leaves a row until it is packed, and requires a miss of
 both a scan and a pass.
+
+## A restore's threads raced on the map of shards
+
+CI's backup under load and kills failed once on a crowded machine, and passed when run again. Its backup had been kept, and the first restore of that
+died with an index of -1. To speed up appends, `ShardMap` had begun to fill two arrays at its first look-up. A node's loop is one thread, but a restore
+shares one map between many, and one of them saw the first array filled and the second still empty. The two arrays are now one object, published at once.
+`ShardMapTest.threadsThatShareANewMapEachFindTheRightShard` fails without that. A pass on a second run was no evidence that the machine was to blame.

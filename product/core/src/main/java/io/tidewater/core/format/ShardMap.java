@@ -8,8 +8,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The shards that are known to exist. Only a restore undoes a split, so otherwise the map only gets finer. */
+/**
+ * The shards that are known to exist. Only a restore undoes a split, so otherwise the map only gets finer. Several threads
+ * may read a map that none changes.
+ */
 public final class ShardMap {
     private final int roots;
     private final TreeMap<Long, ShardId> byStart = new TreeMap<>();
@@ -18,14 +22,28 @@ public final class ShardMap {
     /** Shards that were said to have split and had not. Others may go on saying so, and are not believed. */
     private final Set<String> whole = new HashSet<>();
 
-    // A copy of byStart for every append's look-up. It is empty after a change.
-    private ShardId[] inOrder = {};
-    private long[] starts = {};
+    /** A copy of byStart for every append's look-up. It is null after a change. */
+    private volatile @Nullable Index index;
+
+    private static final class Index {
+        private final ShardId[] inOrder;
+        private final long[] starts;
+
+        Index(TreeMap<Long, ShardId> byStart) {
+            inOrder = byStart.values().toArray(ShardId[]::new);
+            starts = Arrays.stream(inOrder).mapToLong(ShardId::start).toArray();
+        }
+
+        ShardId shardAt(long position) {
+            int found = Arrays.binarySearch(starts, position);
+            return inOrder[found >= 0 ? found : -found - 2];
+        }
+    }
 
     public ShardMap(int roots) {
         this.roots = roots;
-        for (int index = 0; index < roots; index++) {
-            add(ShardId.root(index, roots));
+        for (int root = 0; root < roots; root++) {
+            add(ShardId.root(root, roots));
         }
     }
 
@@ -42,12 +60,12 @@ public final class ShardMap {
         if (position < 0 || position >= HashSpace.SIZE) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "position " + position + " is outside the hash space");
         }
-        if (inOrder.length == 0) {
-            inOrder = byStart.values().toArray(ShardId[]::new);
-            starts = byStart.keySet().stream().mapToLong(Long::longValue).toArray();
+        Index current = index;
+        if (current == null) {
+            current = new Index(byStart);
+            index = current;
         }
-        int found = Arrays.binarySearch(starts, position);
-        return inOrder[found >= 0 ? found : -found - 2];
+        return current.shardAt(position);
     }
 
     public boolean isSplit(ShardId shard) {
@@ -82,7 +100,7 @@ public final class ShardMap {
 
     private void add(ShardId shard) {
         byStart.put(shard.start(), shard);
-        inOrder = new ShardId[0];
+        index = null;
         known.add(shard.name());
     }
 }

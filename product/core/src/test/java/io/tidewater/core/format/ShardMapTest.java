@@ -3,6 +3,7 @@ package io.tidewater.core.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShardMapTest {
@@ -28,5 +29,19 @@ class ShardMapTest {
         map.learn("000a");
         map.markSplit(ShardId.root(0, 1));
         assertThat(map.shards()).extracting(ShardId::name).containsExactly("000aa", "000ab", "000b");
+    }
+
+    @Test
+    void threadsThatShareANewMapEachFindTheRightShard() {
+        int roots = 500;
+        for (int round = 0; round < 500; round++) {
+            var shared = new ShardMap(roots);
+            List<ShardId> shards = shared.shards();
+
+            assertThat(shards.parallelStream()
+                            .map(shard -> shared.shardAt(shard.start()))
+                            .toList())
+                    .isEqualTo(shards);
+        }
     }
 }
