@@ -3,7 +3,7 @@
 *Do the promises still hold, now that a read proves ownership, merges wait for a version, slabs are used again and tables have keys?*
 
 An independent model-run test, which wrote none of the code, recorded what clients sent and got back while nodes failed under load, and judged the record against
-[each promise](../../../docs/guarantees.md). It found no lost, doubled or changed row, and no broken promise. It found a gap in the tests, which is partly closed, and a missing upgrade step.
+[each promise](../../../docs/guarantees.md). It found no lost, doubled or changed row, and no broken promise. It met a race that made restores fail, which is fixed. It also found a gap in the tests, which is partly closed, and a missing upgrade step.
 
 ## What was run
 
@@ -46,6 +46,14 @@ The counts are of cases in the three history runs.
 Nothing counted how often passes overlapped, a relay held a batch, or a first batch passed a backlog. So those three were read, and only perhaps run.
 
 ## What was found
+
+**A restore sometimes failed with `ArrayIndexOutOfBoundsException`.** Two of about 30 restores did, in further runs of the waiting merges on 63c481d5d. `ShardMap` filled two arrays at its first look-up, one after the other, and a restore's threads share the map.
+A thread that saw only the first array got index -1. So the restore stopped with an error, and put no table in a wrong shard. By the time that we had a trace, 6df237b67 had fixed it. We read that fix, and did not run it.
+
+Our first guesses were wrong: Avro's shared readers, and a keyed table's merge without a version. The same seed passed when it was run again, and so did 17 restores of that run's backup.
+
+To try the second guess, we had the store refuse every version. `table locations` then gave all 16 tables right, the keyed ones too. That run's restore met the race, so a keyed merge without a version was not restored.
+An earlier try showed four keyed tables without their last writes. It had killed the nodes without waiting for those merges, while the store answered 500 to versions, and the command promises only merged rows. All four were right once nodes were back.
 
 **Few tests let a deposed owner prove by a read.** A look-up writes once a tenth of `retention` has passed since the log's last object. That is 0.1 s in most scenarios, at most 1 s in the simulator's random runs, and 0.8 s in the history check.
 A takeover usually takes longer, so there a deposed owner writes, as in 0.4. With the default of an hour it reads.
