@@ -50,7 +50,7 @@ Nothing counted how often passes overlapped, a relay held a batch, or a first ba
 **A restore sometimes failed with `ArrayIndexOutOfBoundsException`.** Two of about 30 restores did, in further runs of the waiting merges on 63c481d5d. `ShardMap` filled two arrays at its first look-up, one after the other, and a restore's threads share the map.
 A thread that saw only the first array got index -1. So the restore stopped with an error, and put no table in a wrong shard. By the time that we had a trace, 6df237b67 had fixed it. We read that fix, and did not run it.
 
-Our first guesses were wrong: Avro's shared readers, and a keyed table's merge without a version. The same seed passed when it was run again, and so did 17 restores of that run's backup.
+Our first guesses were wrong: Avro's shared readers, and a keyed table's merge without a version. The same seed passed when it was run again, and so did 18 restores of that run's backup.
 
 To try the second guess, we had the store refuse every version. `table locations` then gave all 16 tables right, the keyed ones too. That run's restore met the race, so a keyed merge without a version was not restored.
 An earlier try showed four keyed tables without their last writes. It had killed the nodes without waiting for those merges, while the store answered 500 to versions, and the command promises only merged rows. All four were right once nodes were back.
