@@ -29,8 +29,8 @@ public final class ShardMap {
         private final ShardId[] inOrder;
         private final long[] starts;
 
-        Index(TreeMap<Long, ShardId> byStart) {
-            inOrder = byStart.values().toArray(ShardId[]::new);
+        Index(List<ShardId> shards) {
+            inOrder = shards.toArray(ShardId[]::new);
             starts = Arrays.stream(inOrder).mapToLong(ShardId::start).toArray();
         }
 
@@ -62,7 +62,7 @@ public final class ShardMap {
         }
         Index current = index;
         if (current == null) {
-            current = new Index(byStart);
+            current = new Index(shards());
             index = current;
         }
         return current.shardAt(position);
