@@ -87,3 +87,40 @@ Between bursts the socket loops still take 0.83 to 0.94 cores, against 0.97 befo
 ## A wrong guess
 
 Averages over seven seconds showed the nodes half idle for the first 15 s of a cold restart, and we took that for a wait. The bench has no sample for some of those seconds, and our average counted them as zero. Second by second the nodes are full.
+
+## After slabs were used again, and versions were made on demand
+
+`dense`, alternately on one machine. Before is 0785ddd14, and after is bd6573a3d. The host withheld six cores from the third run of the older build, so that one does not count.
+
+| measure | before | after |
+| --- | --- | --- |
+| checkpoint p99 | 1,360; 1,131; 1,870 | 1,164; 1,174; 1,226 |
+| checkpoint p50 | 1,007; 826; 1,550 | 841; 863; 932 |
+| the hot table's checkpoint | 1,212; 1,161; 1,844 | 1,007; 990; 1,037 |
+| CPU for a checkpoint | 5.1; 4.6; 6.3 | 5.6; 5.1; 5.0 |
+| cores before the burst | 2.72; 2.44; 3.29 | 2.23; 2.23; 2.30 |
+| of which the collector | 0.15; 0.15; 0.17 | 0.03 to 0.05 |
+| append p50; p99 | 196, 195, 211; 338, 340, 487 | 192, 194, 193; 321, 324, 335 |
+| the slowest append | 848; 731; 1,148 | 569; 773; 727 |
+| requests between bursts, dollars an hour | 6.62; 6.82; 6.68 | 3.77; 3.79; 3.80 |
+
+**The burst's p99 did not move, and its CPU may have risen.** One more quiet run of nearly the older build gave 1,217, 4.6 ms and 2.23 cores, so the gain in steady cores is in doubt too. The hot table, the collector and the bill did gain.
+A one-minute run has no maintenance and no restarting jobs, which is why its bill is below the lasting $4.55.
+
+In the newer build a burst takes, in µs for each checkpoint: workers 1,150 to 1,860, handshakes 770 to 890, uploads 560 to 680, socket loops 660 to 690, the optimizing compiler 410 to 930, the loop 320 to 380, and commits 200.
+The compiler took 410 to 450 before. We have not looked for what it compiles anew.
+
+These are single runs of d9d599c4e, on another machine.
+
+| workload | cores withheld | checkpoint p99 | append p50; p99 | longest gap | cores before the burst |
+| --- | --- | --- | --- | --- | --- |
+| `dense` | 4.2 | 1,892 | 200; 411 | 653 | 3.04 |
+| `dense --zones 3` | none | 1,120 | 196; 334 | 366 | 2.79 |
+| `twice` | 0.1 | 2,682 | 224; 525 | 1,759 | 4.59 |
+| `dense-kill` | 0.9 | 1,912 | 199; 962 | 1,912 | 2.32 |
+| `dense-kill` with six logs | none | 2,043 | 212; 664 | 1,350 | 2.21 |
+| `cold-restart`, whose outage is 10 s | 1.1 | 12,550 | 219; 18,317 | 20,580 | 2.29 |
+
+`one-node` had not hung, as this entry suggests above. It lasts 650 s by design, and I had given it 500.
+
+I also tried full-size runs on the machine that eight others were using, at a high priority. Both collapsed, with gaps of 119 and 159 s, and one left 485 appends unacknowledged at its deadline. Neither lost an acknowledged row.
