@@ -72,3 +72,10 @@ What an idle cluster has left is $0.038 of heartbeats in two buckets, $0.011 of 
 - Run `dense`, `twice` and two more pairs of `dense-kill` with six logs. If they allow, make `shards-per-node` 2 and the bench's first shards 6, which meets $3.50.
 - A change of owner still lists every table's folder twice for orphans. One listing could serve several ended epochs, and a planned move could name the few tables that had uploads under way.
 - Shards never join, so a cluster that was loaded once keeps its logs.
+
+## Why it is off by default
+
+It was on at first, at 750 ms. In a whole run of the tests, on a crowded machine, `ConnectLoopTest` then took 771 s, where the sink's whole suite had taken 159. Its sinks wait for each flush, and each flush goes to other streams than the last.
+`QuietPace` spares a waiting writer only if it comes back with the same streams, so it can hold every such flush. One case of `TroubleTest` also failed with it, at 0.85 s against 0.5, and that rig had been given another setting.
+
+A log cannot see whether a writer waits. So the default is 0, the rigs use the default again, and the small cluster misses its aim of $0.30 unless its operator opts in. A flag in the append that says "I am waiting" would let it be the default.

@@ -146,7 +146,14 @@ public record Settings(
         private int shards;
         private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(125);
-        private Duration quietGather = Duration.ofMillis(750);
+
+        // 750 ms cuts a small cluster's requests by three fifths. It is off because a writer that waits for each flush,
+        // and changes
+        // its tables between flushes, then waits that long every time. Turn it on where no writer waits for its
+        // appends.
+        // See journal/decisions/log/quiet-logs.md.
+        private Duration quietGather = Duration.ZERO;
+
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
         private int mergesPerVersion = 16;

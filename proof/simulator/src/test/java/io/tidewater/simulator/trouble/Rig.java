@@ -96,8 +96,6 @@ final class Rig {
                         .shards(shardsPerNode * nodes)
                         .shardsPerNode(shardsPerNode)
                         .memoryBytes(20 << 20)
-                        // Each job stands for ten, so no log is as quiet as it looks.
-                        .quietGather(Duration.ZERO)
                         .build(),
                 store);
         cluster.setBudget(2 << 20, Sessions.ALLOWANCE_BYTES);

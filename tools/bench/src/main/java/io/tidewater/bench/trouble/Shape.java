@@ -68,8 +68,6 @@ record Shape(TroubleOptions options, int nodes, int nodeCores, String heap, bool
     Map<String, String> settings(int founders) {
         var settings = new HashMap<>(small ? SMALL_SETTINGS : Map.of("cache-size", "1GiB"));
         settings.put("shards", Integer.toString(4 * founders));
-        // A scaled load stands for a busy cluster's, whose logs write on every beat.
-        settings.put("quiet-gather", "0s");
         // The default, in place of the workload's figure.
         settings.put("workers", "0");
         settings.putAll(options.settings());
