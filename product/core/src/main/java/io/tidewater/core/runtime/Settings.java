@@ -147,7 +147,7 @@ public record Settings(
         private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(125);
 
-        // 750 ms cuts a small cluster's requests by three fifths. It is off because a writer that waits for each flush,
+        // 750 ms cuts a small cluster's requests by two thirds. It is off because a writer that waits for each flush,
         // and changes
         // its tables between flushes, then waits that long every time. Turn it on where no writer waits for its
         // appends.
