@@ -132,6 +132,31 @@ class JobTest {
     }
 
     @Test
+    void aCopyThatIsFencedAfterItHasReservedCommitsNothing() {
+        var late = story.cluster.network().hold(request -> request.has(Call.ReserveParts.class));
+        CompletableFuture<Long> fenced = open(story.newClient()).commit(OUTPUTS, 3);
+        story.untilHit(late);
+        open(story.newClient());
+
+        late.lift();
+
+        assertThatThrownBy(() -> story.await(fenced)).hasMessageContaining("opened");
+        assertThat(List.of(rowsIn(DETAIL), rowsIn(SUMMARY))).containsExactly(0, 0);
+    }
+
+    /** Only a program that makes its own calls can try this. The outputs would take the new parts for those that they have committed. */
+    @Test
+    void aCopyCommitsOnlyOnce() {
+        JobCopy copy = open(story.client);
+        story.await(copy.commit(OUTPUTS, 3));
+
+        var second =
+                story.client.router().call(new Call.CommitJob(JOB, copy.state().token(), 2, List.of(), List.of()));
+
+        assertThatThrownBy(() -> story.await(second)).hasMessageContaining("commits once each time it is opened");
+    }
+
+    @Test
     void anOutputThatWasMadeAgainStopsTheJobUntilItIsForgotten() {
         story.await(open(story.client).commit(OUTPUTS, 2));
         story.await(story.client.drop(SUMMARY));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.table.DefinitionChange;
+import io.tidewater.api.table.PrimaryKey;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.client.table.Namespaces;
 import io.tidewater.client.table.Tables;
@@ -16,6 +18,7 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +49,31 @@ class LazyPublishingTest {
         assertThat(story.tablet(0).home().published()).containsExactly(0L);
 
         assertThat(story.rowsInBase()).isEqualTo(3);
+    }
+
+    /** Otherwise a look-up at the home would miss the merges that wait at the other tablets. */
+    @Test
+    void aTableOfSeveralTabletsPublishesEveryMerge() {
+        try (var wide = new Story(Story.hasty().mergeBytes(1).mergeAge(Duration.ofDays(1000)), 2)) {
+            for (int tablet = 0; tablet < 2; tablet++) {
+                wide.writeTo(tablet, 1);
+                wide.pass(2);
+
+                assertThat(wide.tablet(0).home().published().get(tablet)).isOne();
+            }
+        }
+    }
+
+    @Test
+    void aTableWithAPrimaryKeyPublishesEveryMerge() {
+        var keyed = new TableName("shop", "keyed");
+        story.await(story.client.createTable(keyed, new PrimaryKey.ByName(List.of("key"), null, false)));
+
+        story.await(story.client.open(keyed, "writer").thenCompose(stream -> stream.append(1)));
+        story.pass(2);
+
+        assertThat(story.cluster.auditors().history().tablet(keyed, 0).home().published())
+                .containsExactly(1L);
     }
 
     @Test
@@ -177,6 +205,18 @@ class LazyPublishingTest {
 
         assertThat(story.await(story.client.checkpoint(ORDERS)).published()).containsExactly(5L);
         assertThat(story.count(Count.PUBLISHES)).isEqualTo(2);
+    }
+
+    @Test
+    void aCheckpointsOwnMergeGetsItsVersionAtOnce() {
+        try (var usual = new Story(Story.hasty(), 1)) {
+            usual.write(1);
+
+            var receipt = usual.client.checkpoint(ORDERS);
+            usual.pass(1);
+
+            assertThat(receipt).isCompleted();
+        }
     }
 
     @Test

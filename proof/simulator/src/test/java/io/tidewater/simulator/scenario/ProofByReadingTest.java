@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
@@ -89,6 +90,50 @@ class ProofByReadingTest {
         Reply reply = story.await(story.ask(old, question));
 
         assertThat(reply).extracting("code").isEqualTo(ErrorCode.MOVED);
+    }
+
+    /** The successor's claim takes the position of the write, so the one after it stays free for ever. */
+    @Test
+    void theFreePositionBeyondADeposedOwnersLastWriteProvesNothing() {
+        Client.Writer writer = story.open("writer");
+        story.pass(3);
+        Machine old = story.owner();
+        var write = story.hold(story.logging(LogRecord.Append.class).and(sentBy(old)));
+        var _ = writer.append(1);
+        story.untilHit(write);
+        old.pause();
+        story.estrange(old);
+        long pausedAt = old.host().wallMillis();
+        story.awaitOwnerOtherThan(old);
+        old.setClockError(Duration.ofMillis(pausedAt - old.host().wallMillis()));
+        old.wake();
+
+        var answer = story.ask(old, LOOK_UP);
+        story.pass(1);
+        write.lift();
+
+        assertThat(story.await(answer)).extracting("code").isEqualTo(ErrorCode.MOVED);
+    }
+
+    @Test
+    void aWriteThatWasSentBeforeALookUpIsNoProofForIt() {
+        Client.Writer writer = story.open("writer");
+        story.pass(3);
+        String beyond = story.state().keyAt(story.state().position() + 2);
+        var write = story.hold(story.logging(LogRecord.Append.class));
+        var proof = story.hold(request -> request.key().equals(beyond));
+        var appended = writer.append(1);
+        story.untilHit(write);
+        var answer = story.ask(story.owner(), LOOK_UP);
+        story.world.runFor(Duration.ofMillis(20));
+
+        write.lift();
+        story.await(appended);
+        story.world.runFor(Duration.ofMillis(50));
+
+        assertThat(answer).isNotDone();
+        proof.lift();
+        assertThat(story.await(answer)).isInstanceOf(Reply.Table.class);
     }
 
     @Test

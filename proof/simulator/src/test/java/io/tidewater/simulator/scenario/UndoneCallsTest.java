@@ -98,6 +98,30 @@ class UndoneCallsTest {
         assertThat(story.await(answer)).isInstanceOf(Reply.Failure.class);
     }
 
+    /** The repair cannot know where the log ended, so the sleeper's next position may still be free. */
+    @Test
+    void aSleeperWhoseHistoryWasGivenUpAnswersNoLookUp() {
+        try (var calm =
+                new Story(Story.hasty().packInterval(Duration.ofDays(1000)).retention(Duration.ofSeconds(100)), 1)) {
+            long kept = calm.state().position();
+            for (int write = 0; write < 10; write++) {
+                calm.write(1);
+            }
+            calm.pass(1);
+            Machine sleeper = calm.owner();
+            long end = calm.state().position();
+            sleeper.pause();
+            calm.peersOf(sleeper).forEach(Machine::kill);
+            assertThat(new LostLog(calm.cluster).accept(calm.state().shard(), kept, end, kept + 1))
+                    .isTrue();
+
+            var answer = calm.ask(sleeper, new Call.DescribeTable(ORDERS, true));
+            sleeper.wake();
+
+            assertThat(calm.await(answer)).isInstanceOf(Reply.Failure.class);
+        }
+    }
+
     /** The first such call that the action leads to. None is delivered, then or later, but by {@link #deliver}. */
     private Call<?> intercept(Class<?> kind, Runnable action) {
         List<Call<?>> calls = new ArrayList<>();
