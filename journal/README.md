@@ -169,6 +169,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Clients
 
+- [A database's copy goes on only where its events prove it right, or on the operator's word](decisions/clients/a-copy-needs-proof.md)
 - [A job has one connection, and nodes relay its appends](decisions/clients/a-job-has-one-connection.md)
 - [A receipt tells what its checkpoint took](decisions/clients/a-receipt-tells-its-work.md)
 - [The node parses a schema that Python is given as text](decisions/clients/a-schema-as-text.md)

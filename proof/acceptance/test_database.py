@@ -23,7 +23,6 @@ from tidewater import TidewaterError
 from conftest import running
 from harness import ROOT, SERVERS, DevCluster, answers, wait_until
 from kafka_cluster import Kafka, ask_worker
-from known import known, the_fault
 from postgres import Postgres
 from test_kafka import await_failure
 
@@ -71,6 +70,10 @@ class Copy:
         text = text.replace("5432", str(self.postgres.port)).replace("127.0.0.1:9092", self.kafka.address)
         settings = json.loads(text.replace("http://127.0.0.1:7400", self.dev.env["TIDEWATER_URL"])) | more
         ask_worker(self.worker, "PUT", f"/connectors/{called or name}/config", settings)
+
+    def follow(self, table: str, more: dict[str, object]) -> None:
+        """By a connector of its own, so that it stops alone."""
+        self.submit("shop", {"topics.regex": f"pg.public.{table}", "tasks.max": 1} | more, table)
 
     def change(self) -> None:
         """Few keys, so that most changes meet an earlier one of their row."""
@@ -144,7 +147,8 @@ def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> N
         create table high partition of parts default;
         insert into parts values (1, 1), (2, 2), (3, 3)""")
     copy.submit("postgres", {"topic.creation.default.partitions": 3})
-    copy.submit("shop", {})
+    checked: dict[str, object] = {"tidewater.accept.keys.of": "pg.public.items,pg.public.parts"}
+    copy.submit("shop", checked)
 
     def check(columns: str) -> None:
         copy.await_equal("orders", f"id, n, body, paid, {columns}")
@@ -169,6 +173,7 @@ def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> N
         return bool(offsets) and "snapshot" not in offsets[0]["offset"]
 
     wait_until(has_saved_offset, "Debezium to save its offset")
+    copy.submit("shop", checked | {"tidewater.accept.column.changes": "*"})
     copy.postgres.run("alter table orders add note text, alter n type bigint")
     copy.postgres.run("update orders set note = 'new', n = 5000000000 where id % 3 = 0; alter table orders drop old")
     copy.change()
@@ -220,15 +225,19 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
         script += [f"insert into {table} values (1, 1, {value})"]
         stops[table] = (f"update {table} set n = 2", "REPLICA IDENTITY FULL")
     copy.postgres.run(";\n".join(script))
-    copy.submit("postgres", {"signal.data.collection": "public.signals"})
+    # With the recipe's mode, Debezium would stop before the sink could.
+    lenient = {"event.converting.failure.handling.mode": "warn"}
+    copy.submit("postgres", {"signal.data.collection": "public.signals", **lenient})
+    # No word lifts these stops.
+    words: dict[str, object] = {"tidewater.accept.keys.of": "*", "tidewater.accept.column.changes": "*"}
     for table in stops:
-        copy.submit("shop", {"topics.regex": f"pg.public.{table}", "tasks.max": 1}, table)
+        copy.follow(table, words)
     for table in stops:
         copy.await_equal(table, "id, n")
 
     copy.postgres.run(";\n".join(change for change, _ in stops.values()))
-    for table, (_, words) in stops.items():
-        await_failure(copy.worker, table, words)
+    for table, (_, message) in stops.items():
+        await_failure(copy.worker, table, message)
         assert copy.client.scan(f"shop.{table}", columns=["id", "n"]).to_arrow().to_pylist() == [{"id": 1, "n": 1}]
 
     def snapshot(table: str) -> None:
@@ -265,18 +274,50 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
     copy.await_equal("large0", "id, n, body")
 
 
-@known("Debezium does not declare every default, so the sink cannot tell that earlier rows got one")
-def test_a_new_array_with_a_default_stops_the_copy(copy: Copy) -> None:
-    copy.postgres.run("create table orders (id int primary key); insert into orders values (1)")
+def test_events_that_leave_a_doubt_stop_the_copy_before_it_differs(copy: Copy) -> None:
+    identity, columns = "REPLICA IDENTITY FULL", "columns have changed"
+    swap = "alter table T rename n to x; alter table T rename m to n; alter table T rename x to m"
+    stops = {
+        "index_delete": ("delete from T where id = 1", identity),
+        "index_key": ("update T set id = 2 where id = 1", identity),
+        "index_code": ("update T set code = 12 where id = 1", identity),
+        "deferred": ("update T set id = id + 1", "DEFERRABLE"),
+        "filled": ("alter table T add tags text[] default '{a}'; insert into T values (2, 12)", columns),
+        "padded": ("alter table T alter word type char(5); insert into T values (2, 12)", columns),
+        "doubled": ("alter table T alter n type bigint using 2 * n; insert into T values (2, 12)", columns),
+        "swapped": (f"{swap}; insert into T values (2, 12)", columns),
+        # Its new row goes to a partition that has had no event.
+        "spread": ("alter table T add tags text[] default '{a}'; insert into T values (2, 12)", columns),
+    }
+    script = []
+    for table in stops:
+        key = "id int primary key deferrable" if table == "deferred" else "id int primary key"
+        kind = f"using index {table}_code_key" if table.startswith("index") else "full"
+        script += [
+            f"create table {table} ({key}, code int not null unique, n int, m int, word char(3))",
+            f"alter table {table} replica identity {kind}",
+            f"insert into {table} values (0, 10, 1, 2, 'a'), (1, 11, 3, 4, 'b')",
+        ]
+    copy.postgres.run(";\n".join(script))
+    copy.kafka.ask("create", "pg.public.spread", 16)
     copy.submit("postgres", {})
-    copy.submit("shop", {})
-    copy.await_equal("orders", "id")
-    copy.postgres.run("alter table orders add tags text[] default '{a}'; insert into orders values (2)")
+    for table in stops:
+        copy.follow(table, {})
+    for table in stops:
+        copy.await_equal(table, "id, code")
 
-    def has_stopped() -> bool:
-        return "add-column" in str(ask_worker(copy.worker, "GET", "/connectors/shop/status"))
+    copy.postgres.run(";\n".join(change.replace("T", table) for table, (change, _) in stops.items()))
+    for table, (_, message) in stops.items():
+        await_failure(copy.worker, table, message)
+        codes = copy.client.scan(f"shop.{table}").to_arrow().sort_by("id")["code"].to_pylist()
+        # The first row has taken the second's key, and would have been deleted next.
+        assert codes == ([10] if table == "deferred" else [10, 11]), table
 
-    wait_until(lambda: has_stopped() or copy.client.scan("shop.orders").count() == 2, "the event")
-    stopped = has_stopped()
-    with the_fault():
-        assert stopped
+    status = str(ask_worker(copy.worker, "GET", "/connectors/filled/status"))
+    [code, setting] = re.findall(r"add (\w+-\w+) to (\S+)", status)[0]
+    copy.follow("filled", {setting: code})
+    copy.postgres.run("update filled set id = id")
+    copy.await_equal("filled", "id, code, tags")
+
+    copy.postgres.run("create table prices (id int primary key, price numeric); insert into prices values (1, 'NaN')")
+    await_failure(copy.worker, "postgres", "public.prices.price")

@@ -21,8 +21,8 @@ Not tried: Java, Spark, Trino, Flink, plain HTTP, several writers racing on one 
 | partitioned | The snapshot went to the table's topic and the changes to its partitions', so the copy silently stayed at the snapshot | The recipe creates the publication, with `publish_via_partition_root` |
 | a stored generated column | Each update made it null | The same, with `publish_generated_columns` |
 | a `numeric` key without a scale | The sink stopped at the first row, saying that the key differed from the value. It compared two structs' bytes by identity | Fixed |
-| `REPLICA IDENTITY USING INDEX` | Debezium gives a delete the key 0. The copy lost row 0 and kept the deleted row, and a changed key doubled its row | Open. `REPLICA IDENTITY FULL` avoids it, as was tested |
-| a new column with a default | The sink stopped for eight kinds of default. It went on for arrays, `bytea`, `inet`, `numeric`, `1 + 1` and a generated column, which Debezium does not declare | Open, with a test |
+| `REPLICA IDENTITY USING INDEX` | Debezium gives a delete the key 0. The copy lost row 0 and kept the deleted row, and a changed key doubled its row | The sink [stops](../clients/a-copy-needs-proof.md) |
+| a new column with a default | The sink stopped for eight kinds of default. It went on for arrays, `bytea`, `inet`, `numeric`, `1 + 1` and a generated column, which Debezium does not declare | The same |
 | a large `inet[]` or `numeric`, without whole rows | An update made it null. The schema of the first is that of `text[]` | In the manual |
 | a longer `char(n)`, swapped names, a truncated partition, and dates BC or `timetz` in a snapshot | The copy silently differed, and a `char(n)` key doubled its row | In the manual |
 | a virtual generated column | After the manual's `REPLICA IDENTITY FULL`, PostgreSQL refused updates of the source itself | The manual warns of it |
@@ -30,7 +30,7 @@ Not tried: Java, Spark, Trino, Flink, plain HTTP, several writers racing on one 
 A changed primary key, `TRUNCATE`, a larger scale, an infinite date and six more kinds of large value stopped the sink, as they should. Debezium's own snapshot fails on a large `money` value, and on two columns that differ only in case.
 The manual's advice for PostgreSQL before 18 was not run.
 
-The two open faults have no small fix. A delete under another index looks just like the delete of a row whose key is zero. A new column whose first event has a value looks the same with a default and without.
+At the time, those two faults seemed to have no small fix. A delete under another index looks just like the delete of a row whose key is zero. A new column whose first event has a value looks the same with a default and without.
 Stopping at every new column would be safe, but would end the promise that the copy gains columns. A sink that could ask the database's catalog would settle both.
 
 Three things had nothing to do with the rule for keys:

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Field;
 import io.tidewater.client.stream.FormerNames;
+import io.tidewater.kafka.Note.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -15,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -51,17 +54,26 @@ final class Debezium {
             "io.debezium.time.Date");
     private static final List<String> LARGE_TYPES =
             List.of("io.debezium.data.Bits", "io.debezium.data.geometry.Geo", "io.debezium.data.Sparse");
-    private static final String IN_SNAPSHOT = "+";
 
+    /** What Debezium makes of an inner array of text. */
+    private static final Pattern INNER_ARRAY = Pattern.compile("\\[+L[\\w.]+;@\\p{XDigit}+");
+
+    private final SinkSettings settings;
     private final int partitions;
     private final long confirmedOffset;
-    private @Nullable Schema keySchema;
-    private String keyHash = "";
+    private final UnaryOperator<String> firstColumns;
+    private final Fingerprint keys = new Fingerprint();
+    private final Fingerprint rows = new Fingerprint();
 
-    /** @param confirmedOffset the one that an operator has last set, and so vouched for */
-    Debezium(int partitions, long confirmedOffset) {
+    /**
+     * @param confirmedOffset the one that an operator has last set, and so vouched for
+     * @param firstColumns is given this partition's first columns, and answers with those of whichever partition asked first
+     */
+    Debezium(SinkSettings settings, int partitions, long confirmedOffset, UnaryOperator<String> firstColumns) {
+        this.settings = settings;
         this.partitions = partitions;
         this.confirmedOffset = confirmedOffset;
+        this.firstColumns = firstColumns;
     }
 
     static Struct eventIn(SinkRecord record) {
@@ -95,9 +107,16 @@ final class Debezium {
                 throw new BadRowException("the event may lack a large value here, which the update left as it was."
                                 + " In PostgreSQL, run ALTER TABLE ... REPLICA IDENTITY FULL. " + COPY_AGAIN)
                         .within(field.name());
+            } else if (value instanceof List<?> list && !list.isEmpty() && isInnerArray(list.get(0))) {
+                throw new BadRowException("Debezium cannot send an array of arrays, so change or exclude the column")
+                        .within(field.name());
             }
         }
         return row;
+    }
+
+    private static boolean isInnerArray(@Nullable Object element) {
+        return element instanceof String text && INNER_ARRAY.matcher(text).matches();
     }
 
     /** Whether a value may be large, and is then sent as a null when it is unavailable. */
@@ -135,12 +154,8 @@ final class Debezium {
         }
     }
 
-    /**
-     * Throws unless the event may be the next, and gives the note that its cursor must keep.
-     *
-     * @param note that of the last event: a hash of its key's schema, and whether a snapshot goes on after it
-     */
-    String admit(Row row, String note) {
+    /** Throws unless the event may follow those that the note tells of, and gives the note that its cursor must keep. */
+    Note admit(Row row, Note note) {
         refuseTruncation(row);
         SinkRecord record = row.record();
         byte[] key = (byte[]) Originals.of(record).map(ConsumerRecord::key).orElse(null);
@@ -152,14 +167,14 @@ final class Debezium {
                             + " partitions, or Debezium does not use Kafka's own partitioner. " + COPY_AGAIN);
         }
         String snapshot = snapshotOf(record);
-        if (!note.isEmpty() && record.originalKafkaOffset() != confirmedOffset) {
+        if (!note.key().isEmpty() && record.originalKafkaOffset() != confirmedOffset) {
             String setHere = Stops.setTo(record.originalKafkaOffset());
-            if (snapshot.startsWith("first") || (!snapshot.isEmpty() && !note.endsWith(IN_SNAPSHOT))) {
+            if (snapshot.startsWith("first") || (!snapshot.isEmpty() && !note.inSnapshot())) {
                 throw stop(
                         record,
                         "Debezium has begun another snapshot, which does not tell what was deleted before it. "
                                 + COPY_AGAIN + ". If no delete has been missed, you may instead go on: " + setHere);
-            } else if (partitions > 1 && !note.replace(IN_SNAPSHOT, "").equals(hashOf(record.keySchema()))) {
+            } else if (partitions > 1 && !note.key().equals(keys.of(record.keySchema()))) {
                 throw stop(
                         record,
                         "the key's schema has changed, which moves keys to other partitions. " + COPY_AGAIN
@@ -167,35 +182,94 @@ final class Debezium {
                                 + setHere);
             }
         }
-        return hashOf(record.keySchema()) + (snapshot.isEmpty() || snapshot.startsWith("last") ? "" : IN_SNAPSHOT);
+        Object op = record.value() instanceof Struct event ? event.get("op") : null;
+        Position at = positionOf(record);
+        Position lastMove =
+                op == null || at.transaction() == note.lastMove().transaction() ? note.lastMove() : Position.NONE;
+        if (!settings.acceptsKeysOf(record.originalTopic())) {
+            requireProvedKey(record, op, note.wasDelete());
+            refuseShiftedKey(record, op, lastMove);
+        }
+        // Nothing changes a table while its columns change, so a lower position marks an event that Debezium sends
+        // again.
+        boolean isReplay = !"r".equals(op) && at.lsn() > 0 && at.lsn() < note.columnsSince();
+        String columns = op == null || isReplay ? note.columns() : admitColumns(row, note.columns());
+        return new Note(
+                keys.of(record.keySchema()),
+                !snapshot.isEmpty() && !snapshot.startsWith("last"),
+                columns,
+                !snapshot.isEmpty() ? 0 : columns.equals(note.columns()) ? note.columnsSince() : at.lsn(),
+                record.headers().lastWithName("__debezium.oldkey") == null ? lastMove : at,
+                "d".equals(op));
+    }
+
+    /** @param op is null for a tombstone, which follows its delete unless compaction has removed that */
+    private static void requireProvedKey(SinkRecord record, @Nullable Object op, boolean followsDelete) {
+        Struct key = (Struct) record.key();
+        boolean isProved = op == null
+                ? followsDelete || !OldRows.mayBeStandIn(key)
+                : op.equals("c") || op.equals("r") || OldRows.provesKey((Struct) record.value(), key);
+        if (!isProved) {
+            throw stop(
+                    record,
+                    "the event does not show its whole old row, so it may name another key than that row had. If the"
+                            + " source table's replica identity is an index, run ALTER TABLE ... REPLICA IDENTITY FULL. "
+                            + COPY_AGAIN + ". If it is FULL or DEFAULT, " + acceptKeys(record));
+        }
+    }
+
+    /** With a deferrable key, one row can take a key before another has left it. That one's delete would then remove the first. */
+    private static void refuseShiftedKey(SinkRecord record, @Nullable Object op, Position lastMove) {
+        if ("d".equals(op) && lastMove.lsn() > 0 && positionOf(record).lsn() > lastMove.lsn()) {
+            throw stop(
+                    record,
+                    "its transaction has changed a key and now deletes one, which two rows may have shared. If the"
+                            + " source table's key is DEFERRABLE, make it NOT DEFERRABLE. " + COPY_AGAIN
+                            + ". Otherwise, " + acceptKeys(record));
+        }
+    }
+
+    private static String acceptKeys(SinkRecord record) {
+        return "add " + record.originalTopic() + " to " + SinkSettings.ACCEPT_KEYS + " instead";
+    }
+
+    /** Any change of columns may have changed stored rows, as by a default or a USING clause, and those get no events. */
+    private String admitColumns(Row row, String last) {
+        String columns = rows.of(Objects.requireNonNull(row.schema()));
+        String before = !last.isEmpty() ? last : partitions > 1 ? firstColumns.apply(columns) : columns;
+        if (!before.equals(columns) && !settings.acceptsColumnChange(before + "-" + columns)) {
+            throw stop(
+                    row.record(),
+                    "the source table's columns have changed. If that changed its rows, as a default or a new type can,"
+                            + " Debezium has sent no events for them. " + COPY_AGAIN + ". If it changed no row, or you"
+                            + " will have them sent again, add " + before + "-" + columns + " to "
+                            + SinkSettings.ACCEPT_COLUMN_CHANGES + " instead");
+        }
+        return columns;
+    }
+
+    private static Position positionOf(SinkRecord record) {
+        return new Position(
+                inSource(record, "txId") instanceof Long id ? id : 0,
+                inSource(record, "lsn") instanceof Long lsn ? lsn : 0);
+    }
+
+    private static @Nullable Object inSource(SinkRecord record, String name) {
+        return record.value() instanceof Struct event
+                        && event.get("source") instanceof Struct source
+                        && source.schema().field(name) != null
+                ? source.get(name)
+                : null;
     }
 
     /** Empty unless a snapshot has read the row. An incremental one misses nothing, since it runs beside the changes. */
     private static String snapshotOf(SinkRecord record) {
         return record.value() instanceof Struct event
                         && "r".equals(event.get("op"))
-                        && event.get("source") instanceof Struct source
-                        && source.schema().field("snapshot") != null
-                        && source.get("snapshot") instanceof String stage
+                        && inSource(record, "snapshot") instanceof String stage
                         && !stage.equals("incremental")
                 ? stage
                 : "";
-    }
-
-    private String hashOf(Schema key) {
-        if (!key.equals(keySchema)) {
-            keySchema = key;
-            keyHash = Integer.toHexString(key.fields().stream()
-                    .map(field -> Arrays.asList(
-                            field.name(),
-                            field.schema().type(),
-                            field.schema().name(),
-                            field.schema().parameters()))
-                    .toList()
-                    .toString()
-                    .hashCode());
-        }
-        return keyHash;
     }
 
     /** Says whether the table lacks some of the row's columns. It throws if gaining them would leave earlier rows wrong. */

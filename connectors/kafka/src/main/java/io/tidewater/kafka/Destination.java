@@ -4,6 +4,7 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.TableDefinition;
@@ -35,6 +36,21 @@ record Destination(AsyncTidewater client, SinkSettings settings) {
 
     CompletableFuture<StreamWriter> open(TableName table, String stream) {
         return client.streams().open(table, stream, OPTIONS);
+    }
+
+    /** Gives the first text that any task has proposed for this stream, which keeps it as its cursor and has no rows. */
+    CompletableFuture<String> agreeOn(TableName table, String stream, String proposed) {
+        return open(table, stream)
+                .thenCompose(writer -> {
+                    String agreed = Objects.requireNonNullElse(writer.cursor(), proposed);
+                    if (writer.cursor() == null) {
+                        writer.append(RowBatch.builder(writer.schema()).build(), proposed);
+                    }
+                    return writer.flush()
+                            .whenComplete((offset, failure) -> writer.abandon())
+                            .thenApply(offset -> agreed);
+                })
+                .exceptionallyCompose(Futures.on(ErrorCode.STREAM_FENCED, () -> agreeOn(table, stream, proposed)));
     }
 
     /** Fails with a {@link BadRowException} if it is these rows' own fault that they have no table. */

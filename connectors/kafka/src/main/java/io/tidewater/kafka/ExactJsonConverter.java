@@ -35,7 +35,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
     /** Kafka's converter writes these as strings, and reads them as zero. */
     static final List<String> NAMED_NUMBERS = List.of("NaN", "Infinity", "-Infinity");
 
-    private static final String HAD_DEFAULT = "tidewater.had.default";
+    static final String HAD_DEFAULT = "tidewater.had.default";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** The converter goes by way of a decimal, whose zero has no sign. This one rounds to a zero that has. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -247,9 +248,7 @@ final class PartitionFeed {
         if (feed == null) {
             try {
                 StreamWriter writer = Waits.await(Objects.requireNonNull(opening.get(table)), "Tidewater");
-                var events =
-                        destination.settings().copiesDatabase() ? new Debezium(partitions, progress.setTo()) : null;
-                feed = new TableFeed(writer, events, destination, deadLetters);
+                feed = new TableFeed(writer, eventsFor(table), destination, deadLetters);
             } catch (BadRowException noTable) {
                 opening.remove(table);
                 // Without a table, a tombstone has nothing to delete.
@@ -270,6 +269,13 @@ final class PartitionFeed {
         long bytes = feed.add(rows);
         unsentBytes += bytes;
         return bytes;
+    }
+
+    private @Nullable Debezium eventsFor(TableName table) {
+        SinkSettings settings = destination.settings();
+        UnaryOperator<String> firstColumns =
+                own -> Waits.await(destination.agreeOn(table, "debezium:" + source().topicId(), own), "Tidewater");
+        return settings.copiesDatabase() ? new Debezium(settings, partitions, progress.setTo(), firstColumns) : null;
     }
 
     boolean hasUnsent() {

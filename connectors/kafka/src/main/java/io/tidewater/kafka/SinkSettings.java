@@ -50,6 +50,8 @@ final class SinkSettings extends AbstractConfig {
     static final String ISOLATION = "consumer.override.isolation.level";
     static final String PROGRESS_TABLE = "tidewater.progress.table";
     static final String ACCEPT_DEFAULTS = "tidewater.accept.defaults";
+    static final String ACCEPT_KEYS = "tidewater.accept.keys.of";
+    static final String ACCEPT_COLUMN_CHANGES = "tidewater.accept.column.changes";
     private static final String CA_FILE = "tidewater.ca.file";
     private static final String PARTITION_BY = "tidewater.create.partition.by";
     private static final String TABLETS = "tidewater.create.tablets";
@@ -79,6 +81,8 @@ final class SinkSettings extends AbstractConfig {
         all.define(TABLETS, INT, 1, Range.between(1, Limits.MAX_TABLETS_PER_TABLE), LOW, "A created table's tablets.");
         all.define(PROGRESS_TABLE, STRING, "", unlessBlank(TableName::parse), LOW, "Holds the connector's progress.");
         all.define(ACCEPT_DEFAULTS, BOOLEAN, false, LOW, "Stores a field's default though it may stand for a null.");
+        all.define(ACCEPT_KEYS, LIST, "", LOW, "Topics whose change events always name their rows' keys, or *.");
+        all.define(ACCEPT_COLUMN_CHANGES, LIST, "", LOW, "Codes of source changes that changed no row, or *.");
         all.define(CUT_NANOSECONDS, BOOLEAN, false, LOW, "Cuts times to microseconds.");
         all.define(FLUSH_MILLIS, INT, 1_000, Range.atLeast(1), LOW, "How long rows are gathered before they are sent.");
         return all;
@@ -171,6 +175,19 @@ final class SinkSettings extends AbstractConfig {
 
     boolean acceptsDefaults() {
         return getBoolean(ACCEPT_DEFAULTS);
+    }
+
+    boolean acceptsKeysOf(String topic) {
+        return lists(ACCEPT_KEYS, topic);
+    }
+
+    boolean acceptsColumnChange(String code) {
+        return lists(ACCEPT_COLUMN_CHANGES, code);
+    }
+
+    private boolean lists(String setting, String word) {
+        List<String> words = Objects.requireNonNullElse(getList(setting), List.of());
+        return words.contains(word) || words.contains("*");
     }
 
     boolean toleratesErrors() {

@@ -34,8 +34,7 @@ final class TableFeed {
     private Cursor taken;
     private Cursor cutAt;
 
-    /** What {@link #events} needs to know of the last record that was taken. It follows the cursor. */
-    private String note;
+    private Note note;
 
     TableFeed(StreamWriter writer, @Nullable Debezium events, Destination destination, DeadLetters deadLetters) {
         this.events = events;
@@ -47,7 +46,9 @@ final class TableFeed {
         builder = fitting.builder(writer.schema());
         taken = stored();
         cutAt = taken;
-        note = events == null ? "" : Objects.toString(writer.cursor(), "").replaceFirst("\\S* ?", "");
+        note = events == null
+                ? Note.NONE
+                : Note.parse(Objects.toString(writer.cursor(), "").replaceFirst("\\S* ?", ""));
     }
 
     Cursor stored() {
@@ -68,7 +69,7 @@ final class TableFeed {
             if (taken.hasLaterLeaderThan(after)) {
                 throw Stops.earlierLeader(row.record(), writer.table().name());
             }
-            String next = events == null ? "" : events.admit(row, note);
+            Note next = events == null ? Note.NONE : events.admit(row, note);
             Optional<BadRowException> misfit = tryToAdd(row);
             // A look at the table that changes nothing is the last, since all these rows were written before it.
             while (misfit.isPresent() && !refitted) {

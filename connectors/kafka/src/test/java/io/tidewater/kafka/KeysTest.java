@@ -20,10 +20,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class KeysTest extends SinkScenarios {
     private static final String DEBEZIUM = "tidewater.envelope=debezium";
     private static final String UPSERT = "tidewater.envelope=upsert";
+    private static final String ANY_COLUMNS = "tidewater.accept.column.changes=*";
     private static final String NAME = "{'field': 'name', 'type': 'string', 'optional': true}";
 
     private String keyField = "{'field': 'id', 'type': 'int32'}";
     private String otherFields = NAME;
+    private int transaction = 1;
+    private int lsn = 1;
 
     @Test
     void eventsLeaveEachKeysLastRowThroughKillsAndAReset() {
@@ -111,14 +114,99 @@ class KeysTest extends SinkScenarios {
         assertThat(rows()).containsExactly("1 a");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'id': 0 | 'op': 'd', 'source': {}, 'before': {'id': 0, 'code': 11}
+            'id': 4 | 'op': 'd', 'source': {}, 'before': {'id': 4, 'code': 11}
+            'id': 5 | 'op': 'u', 'source': {}, 'after': {'id': 5, 'code': 11}
+            'id': 0 | 'op': 'u', 'source': {}, 'before': {'id': 0, 'code': 11}, 'after': {'id': 0, 'code': 12}
+            'id': 0 |
+            """)
+    void anEventThatMayNameAnotherKeyThanItsRowHadStopsTheTaskUntilTheOperatorVouchesForItsTable(
+            String key, String event) {
+        keyField = "{'field': 'id', 'type': 'int32', 'default': 4}";
+        otherFields += ", {'field': 'code', 'type': 'int32'}";
+        event("c", 0, "'name': 'a', 'code': 10");
+        event("c", 4, "'name': 'b', 'code': 11");
+        write(key, event);
+        setOffset(0);
+        assertStopsUnder("tidewater.accept.keys.of=other", "REPLICA IDENTITY FULL", "add clicks to");
+        assertThat(rows()).containsExactly("0 a", "4 b");
+
+        worker(DEBEZIUM, "tidewater.accept.keys.of=other,clicks").catchUp();
+        assertThat(rows()).isNotEqualTo(List.of("0 a", "4 b"));
+    }
+
     @Test
-    void aNewColumnIsGainedEvenWhileItIsNullAndADroppedOneBecomesNull() {
+    void aWholeOldRowProvesAKeyOfZero() {
+        event("c", 0, "'name': 'a'");
+        event("u", 0, "'name': 'b'");
+        event("d", 0, "");
+        worker(DEBEZIUM).catchUp().kill();
+        tombstone(0);
+        event("c", 1, "'name': 'c'");
+        worker(DEBEZIUM).catchUp();
+        assertThat(rows()).containsExactly("1 c");
+    }
+
+    @Test
+    void aDeleteAfterAChangeOfKeyStopsTheTaskOnlyInTheSameTransaction() {
+        event("c", 1, "'name': 'a'");
+        event("c", 3, "'name': 'b'");
+        changeKey(1, 2, "a");
+        lsn--;
+        changeKey(1, 2, "a");
+        transaction++;
+        changeKey(2, 3, "a");
+        worker(DEBEZIUM).catchUp().kill();
+        changeKey(3, 4, "b");
+        assertStops("DEFERRABLE");
+        assertThat(rows()).containsExactly("3 a");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'field': 'name', 'type': 'string', 'optional': true, 'parameters': {'length': '5'}}
+            {'field': 'name', 'type': 'string', 'optional': true, 'default': 'x'}
+            {'field': 'name', 'type': 'string', 'optional': true}, {'field': 'more', 'type': 'int32', 'optional': true}
+            """)
+    void anyChangeOfColumnsStopsTheTaskUntilTheOperatorVouchesForThatOne(String changed) {
+        event("c", 1, "'name': 'a'");
+        otherFields = changed;
+        event("c", 2, "'name': 'b'");
+        String word = assertStopsAtNewColumns(DEBEZIUM);
+        assertThat(rows()).containsExactly("1 a");
+        worker(DEBEZIUM, word).catchUp().kill();
+
+        // Debezium has crashed, and sends both again.
+        lsn -= 2;
+        otherFields = NAME;
+        event("c", 1, "'name': 'a'");
+        otherFields = changed;
+        event("c", 2, "'name': 'b'");
+        worker(DEBEZIUM).catchUp().kill();
+
+        otherFields = NAME;
+        event("c", 3, "'name': 'c'");
+        assertThat(assertStopsAtNewColumns(word)).isNotEqualTo(word);
+        assertThat(rows()).containsExactly("1 a", "2 b");
+    }
+
+    @Test
+    void anArrayOfArraysOfTextStopsTheTask() {
+        otherFields = "{'field': 'grid', 'type': 'array', 'items': {'type': 'string'}}";
+        event("c", 1, "'grid': ['[Ljava.lang.String;@2597be99']");
+        assertStops("array of arrays");
+    }
+
+    @Test
+    void underTheOperatorsWordANewColumnIsGainedEvenWhileItIsNullAndADroppedOneBecomesNull() {
         event("c", 1, "'name': 'a'");
         otherFields += ", {'field': 'note', 'type': 'string', 'optional': true}";
         event("c", 2, "'name': 'b'");
         otherFields = "{'field': 'note', 'type': 'string', 'optional': true}";
         event("u", 1, "'note': 'n'");
-        worker(DEBEZIUM).catchUp();
+        worker(DEBEZIUM, ANY_COLUMNS).catchUp();
         assertThat(client.describeTable(table).schema().names()).contains("note");
         assertThat(rows()).containsExactly("1 null", "2 b");
     }
@@ -133,10 +221,10 @@ class KeysTest extends SinkScenarios {
         event("c", 1, "'name': 'a'");
         otherFields += ", {'field': 'n', 'type': 'int32', " + declared + "}";
         event("c", 2, "'name': 'b', 'n': " + value);
-        assertStops("\"n\"", "add-column");
+        assertStopsUnder(ANY_COLUMNS, "\"n\"", "add-column");
 
         client.addColumn(table, "n", Type.LONG);
-        worker(DEBEZIUM).catchUp();
+        worker(DEBEZIUM, ANY_COLUMNS).catchUp();
         assertThat(client.scan(table).readAll().rows())
                 .map(row -> row.get("id") + " " + row.get("n"))
                 .containsOnly("1 null", "2 " + value);
@@ -147,17 +235,17 @@ class KeysTest extends SinkScenarios {
         event("c", 1, "'name': 'a'");
         otherFields = NAME.replace("name", "title");
         event("c", 2, "'title': 'b'");
-        assertStops("\"title\"", "[name]", "rename-column");
+        assertStopsUnder(ANY_COLUMNS, "\"title\"", "[name]", "rename-column");
 
         client.renameColumn(table, "name", "title");
-        worker(DEBEZIUM).catchUp().kill();
+        worker(DEBEZIUM, ANY_COLUMNS).catchUp().kill();
         assertThat(client.scan(table).readAll().rows())
                 .map(row -> row.get("title"))
                 .containsOnly("a", "b");
 
         otherFields += ", " + NAME;
         event("c", 3, "'name': 'c'");
-        assertStops("two of the source's columns");
+        assertStopsUnder(ANY_COLUMNS, "two of the source's columns");
     }
 
     @Test
@@ -184,7 +272,7 @@ class KeysTest extends SinkScenarios {
         keyField = NAME;
         otherFields = "{'field': 'id', 'type': 'int32'}";
         write("'name': 'b'", "'op': 'c', 'source': {}, 'after': {'id': 1, 'name': 'b'}");
-        assertStops("its key is name", "has the key");
+        assertStopsUnder(ANY_COLUMNS, "its key is name", "has the key");
     }
 
     @Test
@@ -210,7 +298,7 @@ class KeysTest extends SinkScenarios {
         event("c", 1, "'name': 'a'");
         keyField = keyField.replace("32", "64");
         event("u", 1, "'name': 'b'");
-        worker(DEBEZIUM).catchUp().kill();
+        worker(DEBEZIUM, ANY_COLUMNS).catchUp().kill();
 
         topic.partitions = 2;
         keyField = keyField.replace("64", "16");
@@ -232,7 +320,7 @@ class KeysTest extends SinkScenarios {
         String event = "'op': 'c', 'source': {}, 'after': {%s, 'name': 'a'}";
         write(one, event.formatted(one));
         write(other, event.formatted(other));
-        write(one, "'op': 'd', 'source': {}");
+        write(one, "'op': 'd', 'source': {}, 'before': {" + one + "}");
         worker(DEBEZIUM).catchUp().kill();
         assertThat(rows()).containsExactly("2.5 a");
 
@@ -296,8 +384,17 @@ class KeysTest extends SinkScenarios {
     }
 
     private void assertStops(String... words) {
-        assertThatThrownBy(() -> {
-                    FakeWorker worker = worker(DEBEZIUM);
+        assertStopsUnder(DEBEZIUM, words);
+    }
+
+    /** Gives the setting that accepts the change. */
+    private String assertStopsAtNewColumns(String setting) {
+        return assertStopsUnder(setting, "columns have changed").replaceFirst(".*add (\\S+) to (\\S+).*", "$2=$1");
+    }
+
+    private String assertStopsUnder(String setting, String... words) {
+        return assertThatThrownBy(() -> {
+                    FakeWorker worker = worker(DEBEZIUM, setting);
                     try {
                         worker.catchUp();
                     } finally {
@@ -305,7 +402,9 @@ class KeysTest extends SinkScenarios {
                         worker.commit().kill();
                     }
                 })
-                .hasMessageContainingAll(words);
+                .hasMessageContainingAll(words)
+                .actual()
+                .getMessage();
     }
 
     private List<String> rows() {
@@ -319,6 +418,14 @@ class KeysTest extends SinkScenarios {
         topic.write(new SchemaAndValue(Schema.OPTIONAL_STRING_SCHEMA, key), null, value, null);
     }
 
+    private void changeKey(int from, int to, String name) {
+        event("d", from, "");
+        tombstone(from);
+        lsn--;
+        event("c", to, "'name': '" + name + "'");
+        topic.records.get(topic.end - 1).headers().addString("__debezium.oldkey", "{}");
+    }
+
     private void tombstone(int id) {
         write("'id': " + id, null);
     }
@@ -329,13 +436,20 @@ class KeysTest extends SinkScenarios {
 
     private void event(String op, String snapshot, int id, String members) {
         String after = op.equals("d") ? "null" : "{'id': " + id + ", " + members + "}";
-        write("'id': " + id, "'op': '%s', 'source': {'snapshot': '%s'}, 'after': %s".formatted(op, snapshot, after));
+        String before = op.equals("u") || op.equals("d")
+                ? "{'id': " + id + ", " + (members.isEmpty() ? "'name': 'a'" : members) + "}"
+                : "null";
+        String event = "'op': '%s', 'source': {'snapshot': '%s', 'txId': %d, 'lsn': %d}, 'before': %s, 'after': %s"
+                .formatted(op, snapshot, transaction, lsn++, before, after);
+        write("'id': " + id, event);
     }
 
     private void write(String key, String event) {
         String fields = """
-                {'field': 'after', 'type': 'struct', 'optional': true, 'fields': [%s, %s]}, {'field': 'op', 'type': 'string'},
-                {'field': 'source', 'type': 'struct', 'fields': [{'field': 'snapshot', 'type': 'string', 'optional': true}]}
+                {'field': 'before', 'type': 'struct', 'optional': true, 'fields': [%1$s, %2$s]},
+                {'field': 'after', 'type': 'struct', 'optional': true, 'fields': [%1$s, %2$s]}, {'field': 'op', 'type': 'string'},
+                {'field': 'source', 'type': 'struct', 'fields': [{'field': 'snapshot', 'type': 'string', 'optional': true},
+                    {'field': 'txId', 'type': 'int64', 'optional': true}, {'field': 'lsn', 'type': 'int64', 'optional': true}]}
                 """.formatted(keyField, otherFields);
         byte[] keyBytes = json(keyField, key);
         byte[] bytes = json(fields, event);
