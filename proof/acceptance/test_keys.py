@@ -128,6 +128,9 @@ def test_stock_readers_find_one_row_for_each_key_and_cannot_follow_in_silence(
             )
             with pytest.raises(Exception, match=TRIPWIRE):
                 loaded.newIncrementalAppendScan().planFiles().iterator().hasNext()
+            for older in stock.snapshots()[:-1]:
+                with pytest.raises(Exception, match=TRIPWIRE):
+                    loaded.newIncrementalAppendScan().toSnapshot(older.snapshot_id).planFiles().iterator().hasNext()
             for listing in "files", "snapshots", "history", "partitions":
                 assert spark.table(f"tw.{table.name}.{listing}").count() > 0
 

@@ -26,3 +26,17 @@ It does not cover an owner that drops the table itself and is then frozen for an
 
 **The owner that drops the table (K145).** Noting the folders in the present epoch too would not do. The late object's number is by then committed or swept, so the ledger cannot call it an orphan, and an epoch's folders are listed
 only after it ends. What is left is the standing order to empty a folder, rejected above because it could delete rows after a repair.
+
+## One rule for what is left
+
+Nodes now look for an epoch's uploads again whenever its age has doubled. Two cases still stay: a second copy of a committed file that lands after the file was deleted, and an upload whose number the ledger has forgotten.
+They can keep erased rows in the bucket, so I looked for one rule that ends both. None is certain, and both stay known issues.
+
+| considered | why not |
+| --- | --- |
+| List each table's folder every few days, and delete what no version reaches | The bill would bear it: 30,000 tables once a week are well under a cent an hour in listings, and their metadata a few cents a day. But "reaches" has no single owner. A file may be named only by another shard's tablet, a staged part, a trash list that still serves a receipt, or a history segment. `verify` gathers all those, and is exact only while the nodes are stopped |
+| The same, for files that were unreached in two looks far apart | Time proves nothing here. A part can stay staged, and a merge can wait for its home, through both |
+| Keep each trash list after emptying it, and empty it again whenever its age has doubled | That is a proof, but only for the first case. The lists would grow for ever, and each would be a standing order to delete through any later repair |
+| Log the keys of writes whose second copy was never answered | A node that is killed has not logged them, and it needs a new record |
+
+The first two have another fault. After `accept-loss`, or while a manifest is damaged, an unreached file may be the last copy of its rows. A wrong deletion loses data, and the fault that it would cure loses none.

@@ -49,7 +49,11 @@ The cursor's note keeps the hash. Three things would have made that wrong:
 
 - After a crash, Debezium sends events with the old columns again. An `ALTER` locks its table, so log positions order events across it, and the note keeps the position of the first event with the new columns.
 - A partition's first event has nothing to be compared with. So the partitions of a topic agree on their first columns, through the cursor of one stream that has no rows.
-- A `numeric` without a scale has the length 0 in a snapshot and 131,089 in the log. The hash leaves that out. The other 29 columns that I compared were the same in both.
+- A `numeric` without a scale has the length 0 in a snapshot and 131,089 in the log. The hash leaves that out. About 100 other columns, of many types and defaults, were the same in both. For 71 of them I also compared an incremental snapshot, and a restart of Debezium.
+
+## The test
+
+`test_database.py` makes nine such changes on real PostgreSQL and Debezium. The sink as it was went on through all nine, and each copy was wrong. Now each task stops, with the rows from before the doubtful event.
 
 ## What is left
 

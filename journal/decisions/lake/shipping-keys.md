@@ -34,9 +34,21 @@ Spark's incremental scan fails on the unseen parents. But Iceberg's Java library
 | An `append` parent with a readable manifest list | Not built. The scan keeps only manifests that this snapshot added, so it would still be silent |
 | **An `append` parent whose manifest list cannot be opened** | Chosen. The scan, `.changes` and a stream all fail, with a path that says what to do |
 
-Only the catalog adds that parent, only for the Java library, and only to the current snapshot. Stored metadata is as it was.
+Only the catalog adds that parent, only for the Java library, and at first only to the current snapshot. Stored metadata is as it was.
 It has a price: Spark's `all_files` opens every snapshot, and now fails on a keyed table. `files`, `snapshots`, `history`, `partitions` and time travel work, and so do Trino's reads. I took a loud failure of a rare query over a silent wrong answer.
-Two scans stay silent. One ends at an older snapshot or reads a metadata file directly, and has no start. The other starts, inclusively, where it ends: it looks at one snapshot, and no parent can change that.
+Two scans stayed silent. One ends at an older snapshot or reads a metadata file directly, and has no start. The other starts, inclusively, where it ends: it looks at one snapshot, and no parent can change that.
+
+### Every snapshot gets that parent
+
+The catalog now gives each snapshot its own tripwire, so a scan without a start fails wherever it ends. `test_keys.py` tries every snapshot. Each costs one short entry in what Java readers load, and a row in Spark's `snapshots` table.
+One shared parent would have cost nothing. But a scan from any snapshot's parent would then reach every later snapshot, and pass over them all in silence.
+
+Two scans are left. Both do what the library documents, which is to read appends only, and both find nothing in any Iceberg table whose commits are overwrites. I read the library's source for a way to fail them:
+
+| scan | why nothing legal fails it |
+| --- | --- |
+| From a snapshot to itself, or from its parent | It reads that snapshot's `operation` and nothing else. `append` would give replaced rows and markers as new ones. Without an operation the library assumes `overwrite` or fails on a null, and the specification requires one. A manifest that cannot be opened would fail ordinary reads too |
+| Without a start, on a metadata file that is opened directly | A tripwire in the stored file would fail it. But every engine reads that file, among them warehouses that we cannot run, and a snapshot that cannot be opened is not legal. That risks their ordinary reads to fail one rare call |
 
 ## The checks
 

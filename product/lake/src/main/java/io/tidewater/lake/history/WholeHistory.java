@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +42,15 @@ public final class WholeHistory {
     /** AWS Glue refuses a load of over 5 MB. This leaves room under 4 MB for what the catalog puts around the metadata. */
     public static final long USUAL_BYTES = 3_900_000;
 
-    /** Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item. */
-    private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog, boolean hasRefusals) {
+    /**
+     * Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item.
+     *
+     * @param hasTripwires whether each is listed after its {@link Snapshot#tripwire}
+     */
+    private record Run(
+            List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog, boolean hasRefusals, boolean hasTripwires) {
         /** @param current the table's current snapshot, if that is among them */
-        static Run of(List<Snapshot> stored, TimeTravelGuard guard, @Nullable Snapshot current) {
+        static Run of(List<Snapshot> stored, TimeTravelGuard guard, boolean hasTripwires, @Nullable Snapshot current) {
             List<Snapshot> snapshots = stored.stream()
                     .map(each -> guard.served(each, current != null && each.snapshotId() == current.snapshotId()))
                     .toList();
@@ -55,7 +59,7 @@ public final class WholeHistory {
             int apart = Math.min(2, snapshots.size());
             for (Snapshot snapshot : snapshots.subList(apart, snapshots.size())) {
                 later.write(',');
-                later.writeBytes(Metadata.toJson(snapshot));
+                later.writeBytes(entryOf(snapshot, hasTripwires));
                 log.write(',');
                 log.writeBytes(Metadata.toJson(snapshot.logEntry()));
             }
@@ -63,15 +67,28 @@ public final class WholeHistory {
                     List.copyOf(snapshots.subList(0, apart)),
                     later.toByteArray(),
                     log.toByteArray(),
-                    stored.stream().anyMatch(guard::refuses));
+                    stored.stream().anyMatch(guard::refuses),
+                    hasTripwires);
+        }
+
+        static byte[] entryOf(Snapshot snapshot, boolean hasTripwire) {
+            if (!hasTripwire) {
+                return Metadata.toJson(snapshot);
+            }
+            Snapshot tripwire = snapshot.tripwire();
+            var both = new ByteArrayOutputStream();
+            both.writeBytes(Metadata.toJson(tripwire));
+            both.write(',');
+            both.writeBytes(Metadata.toJson(snapshot.after(tripwire)));
+            return both.toByteArray();
         }
 
         long bytes() {
             return laterSnapshots.length
                     + laterLog.length
                     + first.stream()
-                            .mapToLong(
-                                    each -> Metadata.toJson(each).length + Metadata.toJson(each.logEntry()).length + 2)
+                            .mapToLong(each ->
+                                    entryOf(each, hasTripwires).length + Metadata.toJson(each.logEntry()).length + 2)
                             .sum();
         }
 
@@ -90,11 +107,11 @@ public final class WholeHistory {
                             first.getLast().parentSnapshotId(), first.getFirst().snapshotId())
                     ? first.getLast().after(root)
                     : first.getLast();
-            return new Run(List.of(root, next), laterSnapshots, laterLog, hasRefusals);
+            return new Run(List.of(root, next), laterSnapshots, laterLog, hasRefusals, hasTripwires);
         }
     }
 
-    private record Served(String key, TimeTravelGuard guard) {}
+    private record Served(String key, TimeTravelGuard guard, boolean hasTripwires) {}
 
     private final AsyncLoadingCache<Served, Run> segments;
 
@@ -106,7 +123,11 @@ public final class WholeHistory {
                 .expireAfterAccess(Duration.ofMinutes(15))
                 .buildAsync((segment, _) -> store.fetch(segment.key)
                         .thenApplyAsync(
-                                json -> Run.of(Segment.parse(segment.key, json).snapshots(), segment.guard, null),
+                                json -> Run.of(
+                                        Segment.parse(segment.key, json).snapshots(),
+                                        segment.guard,
+                                        segment.hasTripwires,
+                                        null),
                                 executor));
     }
 
@@ -125,39 +146,27 @@ public final class WholeHistory {
             return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
         TimeTravelGuard guard = reader == ReaderLibrary.PYICEBERG ? TimeTravelGuard.of(table) : TimeTravelGuard.NONE;
-        Snapshot tripwire = reader == ReaderLibrary.JAVA && table.properties().containsKey(Metadata.PRIMARY_KEY)
-                ? table.snapshots().getLast().tripwire()
-                : null;
-        var snapshots = new ArrayList<>(
-                table.snapshots().stream().map(WholeHistory::parseable).toList());
-        if (tripwire != null) {
-            snapshots.add(snapshots.removeLast().after(tripwire));
-        }
-        Run newest = Run.of(snapshots, guard, table.currentSnapshot());
+        boolean hasTripwires =
+                reader == ReaderLibrary.JAVA && table.properties().containsKey(Metadata.PRIMARY_KEY);
+        List<Snapshot> snapshots =
+                table.snapshots().stream().map(WholeHistory::parseable).toList();
+        Run newest = Run.of(snapshots, guard, hasTripwires, table.currentSnapshot());
         return Futures.all(SegmentRef.allIn(table).stream()
-                        .map(segment -> fetch(new Served(segment.key(), guard), lost))
+                        .map(segment -> fetch(new Served(segment.key(), guard, hasTripwires), lost))
                         .toList())
                 .thenApply(found -> {
                     var runs = new ArrayList<Run>();
                     found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
                     runs.add(newest);
                     keepNewest(table, runs, mostBytes);
+                    if (!onlyCurrent) {
+                        return join(table, runs, runs);
+                    }
+                    Snapshot current = (hasTripwires ? snapshots : table.snapshots()).getLast();
                     return join(
                             table,
                             runs,
-                            Stream.concat(
-                                            Stream.ofNullable(tripwire).map(only -> Run.of(List.of(only), guard, null)),
-                                            onlyCurrent
-                                                    ? Stream.of(Run.of(
-                                                            List.of(
-                                                                    tripwire == null
-                                                                            ? table.snapshots()
-                                                                                    .getLast()
-                                                                            : snapshots.getLast()),
-                                                            guard,
-                                                            table.currentSnapshot()))
-                                                    : runs.stream())
-                                    .toList());
+                            List.of(Run.of(List.of(current), guard, hasTripwires, table.currentSnapshot())));
                 });
     }
 
@@ -208,7 +217,7 @@ public final class WholeHistory {
         String before = "{\"snapshots\":[";
         for (Run run : listed) {
             for (Snapshot snapshot : run.first) {
-                parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(snapshot)));
+                parts.addAll(List.of(before.getBytes(UTF_8), Run.entryOf(snapshot, run.hasTripwires)));
                 before = ",";
             }
             parts.add(run.laterSnapshots);
