@@ -48,6 +48,17 @@ def assert_refused(receipt: tidewater.Receipt, earlier: tidewater.Receipt) -> No
     assert refusal.value.code is ErrorCode.BAD_POSITION
 
 
+def test_the_command_line_takes_a_quoted_name_with_a_comma(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    names = '"town, state", shop id'
+    columns = '"town, state" string, "shop id" long, n long'
+    frail.run("table", "create", TABLE, "--columns", columns, "--key", names, "--partition-by", '"town, state"')
+    rows = b'{"town, state": "a", "shop id": 1, "n": 1}\n{"town, state": "a", "shop id": 1, "n": 2}\n'
+    frail.run("append", TABLE, "-", "--format=jsonl", stdin=rows)
+
+    assert frail.json("scan", TABLE, "--columns", f"{names},n") == {"town, state": "a", "shop id": 1, "n": 2}
+
+
 def test_the_command_line_writes_follows_and_looks_up(frail: FrailCluster) -> None:
     frail.start_nodes()
     create = ("table", "create", TABLE, "--columns", "shop string, id long, n long", "--key")

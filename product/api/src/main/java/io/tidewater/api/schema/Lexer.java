@@ -2,6 +2,8 @@ package io.tidewater.api.schema;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lexer {
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_]*+");
     private static final Pattern SMALL_INTEGER = Pattern.compile("[0-9]{1,9}");
+    private static final Pattern UP_TO_COMMA = Pattern.compile("[^,]+");
     private static final int SHOWN_LENGTH = 80;
 
     private final String subject;
@@ -25,6 +28,24 @@ public final class Lexer {
     /** A name as it must be typed. */
     public static String quoteName(String name) {
         return WORD.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    /** The names in a list such as {@code id, page url, "town, state"}, where only a name with a comma needs quotes. */
+    public static List<String> names(String subject, String list) {
+        var lexer = new Lexer(subject, list);
+        var names = new ArrayList<String>();
+        do {
+            String quoted = lexer.acceptQuoted("\"");
+            String name = quoted != null ? quoted : lexer.accept(UP_TO_COMMA);
+            if (name != null) {
+                names.add(quoted != null ? name : name.strip());
+            }
+        } while (lexer.accept(","));
+        lexer.expectEnd("a comma");
+        if (names.isEmpty()) {
+            throw lexer.expected("a column name");
+        }
+        return names;
     }
 
     /** A user's text for a message: quoted, short, and on one line. */

@@ -5,6 +5,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToIntFunction;
@@ -24,12 +25,24 @@ public record PartitionTerm(int fieldId, String transform) {
     private static final Pattern NUMBER_FIRST = Pattern.compile("(\\d{1,9})\\s*,(.+)");
     private static final Pattern NUMBER_LAST = Pattern.compile("(.+),\\s*(\\d{1,9})");
 
-    /** A comma that is not inside a transform's parentheses, as the one in {@code bucket(16, id)} is. */
-    private static final String BETWEEN_TERMS = "\\s*,\\s*(?![^(]*\\))";
+    /** A quoted name, a transform's parentheses as in {@code bucket(16, id)}, or a comma outside both. */
+    private static final Pattern GROUP_OR_COMMA = Pattern.compile("\"[^\"]*+\"|\\((?:\"[^\"]*+\"|[^)])*+\\)|,");
 
     /** The terms of a list such as {@code day(at), bucket(16, id)}. */
     public static List<String> split(String list) {
-        return List.of(list.strip().split(BETWEEN_TERMS));
+        var terms = new ArrayList<String>();
+        int start = 0;
+        for (Matcher found = GROUP_OR_COMMA.matcher(list); found.find(); ) {
+            if (found.group().equals(",")) {
+                terms.add(list.substring(start, found.start()).strip());
+                start = found.end();
+            }
+        }
+        String last = list.substring(start).strip();
+        if (terms.isEmpty() || !last.isEmpty()) {
+            terms.add(last);
+        }
+        return terms;
     }
 
     /** Whether the transform suits the column's type is not checked here. */

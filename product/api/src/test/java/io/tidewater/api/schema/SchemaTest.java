@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.Limits;
+import io.tidewater.api.table.PartitionTerm;
 import io.tidewater.api.wire.Wire;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +22,17 @@ class SchemaTest {
         assertThat(Schema.parse(COLUMNS)).hasToString(COLUMNS);
         assertThat(Schema.parse("`a b`: BIGINT NOT NULL,c Array<text>"))
                 .hasToString("\"a b\" long not null, c list<string>");
+    }
+
+    @Test
+    void listsOfNamesAndOfTermsPartOnlyAtCommasOutsideQuotes() {
+        assertThat(Lexer.names("key", " page url ,\"a, \"\"b\"\"\", 5\" disk,"))
+                .containsExactly("page url", "a, \"b\"", "5\" disk");
+        assertThatThrownBy(() -> Lexer.names("key", "\"a, b")).hasMessageContaining("never closed");
+        assertThatThrownBy(() -> Lexer.names("key", "\"a\" b")).hasMessageContaining("expected a comma");
+        assertThatThrownBy(() -> Lexer.names("key", " ")).hasMessageContaining("expected a column name");
+        assertThat(PartitionTerm.split("\"a, b\" , bucket(4, \"c), d\"),day(at),"))
+                .containsExactly("\"a, b\"", "bucket(4, \"c), d\")", "day(at)");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.table.TableName;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
@@ -75,7 +76,7 @@ public final class ScanCommand extends ClientAction {
     @Option(names = "--base-only", description = "Leave out rows that are not in the base table yet.")
     private boolean baseOnly;
 
-    @Option(names = "--columns", split = ",", paramLabel = "NAME", description = "Only these columns, in this order.")
+    @Option(names = "--columns", paramLabel = "LIST", description = "Only these columns, in this order.")
     private @Nullable List<String> columns;
 
     @Option(
@@ -114,7 +115,7 @@ public final class ScanCommand extends ClientAction {
                 && since == null
                 && terminal.watched().out();
         var request = new ScanRequest(
-                columns == null ? null : columns.stream().map(String::strip).toList(),
+                columns == null ? null : Lexer.names("columns", String.join(",", columns)),
                 where,
                 glance ? Long.valueOf(SCREENFUL + 1) : limit,
                 count,

@@ -1,6 +1,7 @@
 package io.tidewater.cli.table;
 
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.PrimaryKey;
 import io.tidewater.api.table.Retention;
@@ -67,8 +68,7 @@ final class CreateCommand extends ClientAction {
 
     @Option(
             names = "--key",
-            split = ",",
-            paramLabel = "NAME",
+            paramLabel = "LIST",
             description = "The primary key's columns. The table then keeps one row for each key, by default the last.")
     private @Nullable List<String> key;
 
@@ -112,7 +112,7 @@ final class CreateCommand extends ClientAction {
     private PrimaryKey.@Nullable ByName primaryKey() {
         try {
             return PrimaryKey.asked(
-                    key == null ? null : key.stream().map(String::strip).toList(), versionColumn, keep);
+                    key == null ? null : Lexer.names("key", String.join(",", key)), versionColumn, keep);
         } catch (TidewaterException e) {
             throw badUsage(String.valueOf(e.getMessage()));
         }
