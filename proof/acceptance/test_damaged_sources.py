@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -63,22 +64,25 @@ def test_a_restore_with_a_slow_clock_expires_no_staged_part(frail: FrailCluster)
     assert notes(frail) == ["row", "staged"]
 
 
-def test_the_lost_entry_of_a_failed_run_does_not_hide_the_last_backup(frail: FrailCluster) -> None:
+@pytest.mark.parametrize("lost", [1, 2])
+def test_the_lost_entry_of_a_failed_run_does_not_hide_the_last_backup(frail: FrailCluster, lost: int) -> None:
     start_with_a_row(frail)
     frail.run("backup", "--to", VAULT)
-    for run in (3, 4):
+    for run in range(3, 4 + lost):
         with held_at(frail, lambda request: "/vault/index/1-" in request.path, "backup", "--to", VAULT) as backup:
             backup.kill()
             backup.communicate()
         assert keys(frail, "vault/runs/")[-1] == f"vault/runs/{run:012}"
 
-    on_key(frail, "DELETE", "vault/runs/000000000003")
+    for run in range(3, 3 + lost):
+        on_key(frail, "DELETE", f"vault/runs/{run:012}")
 
     assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 1
     assert frail.json("backup", "--to", VAULT)["rows"] == 1
 
 
-def test_an_earlier_backup_does_not_stand_in_for_one_whose_entry_is_lost(frail: FrailCluster) -> None:
+@pytest.mark.parametrize("lost", [[4], [3, 4], [3, 4, 5]])
+def test_an_earlier_backup_does_not_stand_in_for_one_whose_entry_is_lost(frail: FrailCluster, lost: list[int]) -> None:
     start_with_a_row(frail)
     frail.run("backup", "--to", VAULT)
     earlier = on_key(frail, "GET", "vault/runs/000000000002")
@@ -87,8 +91,10 @@ def test_an_earlier_backup_does_not_stand_in_for_one_whose_entry_is_lost(frail: 
     # As if the second run had been killed before it deleted the entries below its last.
     on_key(frail, "PUT", "vault/runs/000000000002", earlier)
     on_key(frail, "PUT", "vault/runs/000000000003", on_key(frail, "GET", "vault/runs/000000000005"))
+    on_key(frail, "PUT", "vault/runs/000000000006", on_key(frail, "GET", "vault/runs/000000000005"))
 
-    on_key(frail, "DELETE", "vault/runs/000000000004")
+    for run in lost:
+        on_key(frail, "DELETE", f"vault/runs/{run:012}")
 
     assert "runs/000000000004 is missing" in refusal(frail, "restore", "--from", VAULT, "--store", NEW)
 
@@ -146,6 +152,28 @@ def test_a_trusting_run_replaces_a_damaged_pack_that_it_must_cut(
     (pack,) = (key for key in keys(frail, "vault/files/") if key.endswith(".pack"))
     on_key(frail, "PUT", pack, bytes(len(on_key(frail, "GET", pack))))
     frail.run("checkpoint", "kept.other")
+
+    assert frail.json("backup", "--to", VAULT, "--trust-copies")["copies_replaced"] == 1
+
+    assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 2
+
+
+def test_so_it_does_one_whose_tables_come_to_lie_in_two_parts_of_the_index(
+    frail: FrailCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    del frail.urls[1]
+    monkeypatch.setattr("frail.SETTINGS", ["--row-memory=32MiB", "--request-memory=32MiB", "--metadata-memory=8MiB"])
+    frail.start_nodes(*NO_PACKS, "--shards=1", "--shards-per-node=0")
+    with connect(frail) as client, ThreadPoolExecutor(64) as pool:
+        list(pool.map(lambda number: client.create_table(f"earlier.t{number}", {"id": "int64"}), range(1000)))
+    for table in (TABLE, "kept.other"):
+        create(frail, table=table)
+        Writer(frail, table=table).append("row")
+    frail.run("backup", "--to", VAULT)
+    (pack,) = (key for key in keys(frail, "vault/files/") if key.endswith(".pack"))
+    on_key(frail, "PUT", pack, bytes(len(on_key(frail, "GET", pack))))
+    # A part lists 1,000 tables, so the first part now takes one of the pack's two.
+    frail.run("table", "drop", "earlier.t0", "--yes")
 
     assert frail.json("backup", "--to", VAULT, "--trust-copies")["copies_replaced"] == 1
 

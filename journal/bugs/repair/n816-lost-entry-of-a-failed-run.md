@@ -10,4 +10,6 @@
 
 **Test.** `test_the_lost_entry_of_a_failed_run_does_not_hide_the_last_backup` failed before. `test_an_earlier_backup_does_not_stand_in_for_one_whose_entry_is_lost` guards the refusal.
 
-**What is left.** Two lost entries in a row, or a gap just after a failed run whose index is still there, are refused as before, by name. Deleting the later entries cures that.
+**Longer gaps.** The same proof covers several lost entries in a row: some entry before the gap is there, and no run from that one to the gap's end has an index. Both tests now try such gaps.
+
+**What is left.** A gap just after a failed run whose index is still there is refused by name, since that run may have finished. Deleting the later entries cures that.

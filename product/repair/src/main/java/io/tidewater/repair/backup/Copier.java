@@ -45,7 +45,7 @@ final class Copier {
     /** Which copies are used again without being read. */
     enum Trust {
         NONE,
-        /** A pack that is only partly in use will be read anyway, to be cut. */
+        /** A pack that is not all one table's may have to be cut, and by then a damaged copy can no longer be replaced. */
         ALL_BUT_SHARED_PACKS,
         ALL
     }
@@ -78,12 +78,14 @@ final class Copier {
     }
 
     Map<String, CompletableFuture<Copy>> copyPacks(Source.Batch batch) {
-        var inUse = new LinkedHashMap<String, Long>();
+        var largestShares = new LinkedHashMap<String, Long>();
         for (TableImage table : batch.tables()) {
-            table.ranges().forEach(range -> inUse.merge(range.key(), (long) range.length(), Long::sum));
+            var shares = new LinkedHashMap<String, Long>();
+            table.ranges().forEach(range -> shares.merge(range.key(), (long) range.length(), Long::sum));
+            shares.forEach((key, bytes) -> largestShares.merge(key, bytes, Math::max));
         }
         var packs = new LinkedHashMap<String, CompletableFuture<Copy>>();
-        inUse.forEach((key, bytes) -> packs.put(key, copyPack(key, bytes, batch)));
+        largestShares.forEach((key, bytes) -> packs.put(key, copyPack(key, bytes, batch)));
         return packs;
     }
 
@@ -126,11 +128,11 @@ final class Copier {
         return damage;
     }
 
-    private CompletableFuture<Copy> copyPack(String key, long bytesInUse, Source.Batch batch) {
+    private CompletableFuture<Copy> copyPack(String key, long largestShareBytes, Source.Batch batch) {
         int size = batch.sizeOfPack(key);
         return copy(
                 new Wanted(key, size, size, (_, bytes) -> checkPack(key, bytes, size)),
-                trust == Trust.ALL || (trust != Trust.NONE && bytesInUse == size),
+                trust == Trust.ALL || (trust != Trust.NONE && largestShareBytes == size),
                 batch);
     }
 

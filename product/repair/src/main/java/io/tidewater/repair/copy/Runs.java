@@ -81,19 +81,35 @@ public final class Runs {
                 }
                 return found.isPresent()
                         ? Futures.completed(found)
-                        : requireNoEndAt(number).thenCompose(_ -> finishedThrough(number - 1, last));
+                        : entryBeforeGap(number).thenCompose(before -> finishedThrough(before, last));
             });
         });
     }
 
-    /** A lost entry that finished a run has left that run's index, or deleted the entry before it. */
-    private CompletableFuture<Void> requireNoEndAt(long number) {
-        return read(number - 1).thenAcceptBoth(store.list(IndexPart.keysOf(number - 1), "", 1), (before, index) -> {
-            if (before.isEmpty() || !index.isEmpty()) {
-                throw new TidewaterException(
-                        ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
+    /**
+     * Fails if one of the lost entries that end at this number may have finished a run. Such an entry has left that run's index, or
+     * deleted the entries before it.
+     */
+    private CompletableFuture<Long> entryBeforeGap(long gapEnd) {
+        return keys().thenCombine(store.list(IndexPart.FOLDER), (entries, index) -> {
+            long before = entries.stream()
+                    .mapToLong(Keys::numberIn)
+                    .filter(number -> number < gapEnd)
+                    .max()
+                    .orElseThrow(() -> missing(gapEnd));
+            for (long run = gapEnd - 1; run >= before; run--) {
+                String parts = IndexPart.keysOf(run);
+                if (index.stream().anyMatch(key -> key.startsWith(parts))) {
+                    throw missing(run + 1);
+                }
             }
+            return before;
         });
+    }
+
+    private TidewaterException missing(long number) {
+        return new TidewaterException(
+                ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
     }
 
     /** The keys of the entries, oldest first. */
