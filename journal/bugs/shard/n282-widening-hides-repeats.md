@@ -12,4 +12,4 @@
 
 **Rejected.** Reading the repeat in every earlier schema needs no field. But it would confirm other rows that merely round to the stored ones.
 
-**Cost.** About 11 bytes in a snapshot for each remembered batch. `restore --table` does not carry the field, so there such a repeat still gets `commit_forgotten`.
+**Cost.** About 11 bytes in a snapshot for each remembered batch. From level 5 `restore --table` carries the field too, in `adopted-batch`, which `test_a_restored_table_confirms_a_committed_batch_though_a_float_has_been_widened` holds. Until then such a repeat got `commit_forgotten` there.

@@ -911,6 +911,7 @@ components:
             properties:
               place: {type: integer, format: int64}
               hash: {type: integer, format: int64}
+              schema_id: {type: integer, format: int32}
     SetDefaultRetentionCall:
       type: object
       required: [op, namespace, from_revision]

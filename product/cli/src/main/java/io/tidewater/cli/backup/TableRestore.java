@@ -259,7 +259,7 @@ final class TableRestore {
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), some, null))));
         tablet.committed().stream()
-                .map(batch -> new CommittedState(batch.place(), batch.hash()))
+                .map(batch -> new CommittedState(batch.place(), batch.hash(), batch.schemaId()))
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .forEach(some -> session.await(session.call(new Call.AdoptWriters(
                         target, table.id(), tablet.index(), List.of(), List.of(), List.of(), null, some))));

@@ -397,7 +397,8 @@ public sealed interface LogRecord {
         }
     }
 
-    record AdoptedBatch(long place, long hash) {}
+    record AdoptedBatch(
+            long place, long hash, @Since(5) @Nullable Integer schemaId) {}
 
     record AdoptedStream(
             String name, long nextOffset, @Nullable String cursor, long epoch) {}

@@ -26,6 +26,7 @@ public final class WriterAdoption {
 
     public CompletableFuture<Reply> adopt(Call.AdoptWriters call) {
         Set<String> stopped = Set.copyOf(call.stoppedTransactions());
+        boolean keepsSchemas = context.env().level().current() >= 5;
         var record = new LogRecord.Adopted(
                 new TabletRef(call.table(), call.tableId(), call.tablet()),
                 call.streams().stream()
@@ -42,7 +43,8 @@ public final class WriterAdoption {
                         .toList(),
                 Stream.ofNullable(call.committed())
                         .flatMap(List::stream)
-                        .map(each -> new LogRecord.AdoptedBatch(each.place(), each.hash()))
+                        .map(each -> new LogRecord.AdoptedBatch(
+                                each.place(), each.hash(), keepsSchemas ? each.schemaId() : null))
                         .toList());
         return context.log().submit(record, ShardLog.Pace.NOW).thenApply(outcome -> {
             Optional.ofNullable(context.state().find(record.tablet())).ifPresent(posts::watchKeysOf);

@@ -247,10 +247,15 @@ final class TabletRecords {
         writers.transactions().forEach(tablet.transactions()::adopt);
         writers.keys().forEach(tablet.keys()::addIfNew);
         if (writers.committed() != null) {
-            writers.committed()
-                    .forEach(batch -> tablet.staged()
-                            .remember(new SavedTablet.CommittedBatch(
-                                    batch.place(), batch.hash(), writtenAtMillis, null)));
+            for (LogRecord.AdoptedBatch batch : writers.committed()) {
+                Integer schemaId = batch.schemaId();
+                boolean isKnown = schemaId != null
+                        && schemaId >= 0
+                        && schemaId < tablet.definition().schemas().size();
+                tablet.staged()
+                        .remember(new SavedTablet.CommittedBatch(
+                                batch.place(), batch.hash(), writtenAtMillis, isKnown ? schemaId : null));
+            }
         }
         return Outcome.DONE;
     }
