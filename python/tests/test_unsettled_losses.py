@@ -56,12 +56,17 @@ def once_ending(call):
 def while_handling_a_bad_row(stream, call):
     try: stream.append([dict(id="bad")])
     except tidewater.TidewaterError: call()
+def closing(stream):
+    with stream: yield
 async def gathered(future): await asyncio.gather(asyncio.wrap_future(future), return_exceptions=True)
 """
 
 LOST = {
     "never looks": "job.fenced()",
     "catches the error": "job.lose(); catch(job.stream.close); catch(job.client.close)",
+    "sees it only in a callback": "job.fenced().add_done_callback(lambda done: done.result())",
+    "waits for the first exception": "wait([job.fenced()], return_when='FIRST_EXCEPTION')",
+    "closes in a generator that is dropped": "job.fenced(); next(closing(job.stream))",
     "ends a thread": "in_thread(job.fenced().result)",
     "leaves it in a pool": "wait([ThreadPoolExecutor().submit(job.fenced().result)])",
     "gathers and ignores it": "asyncio.run(gathered(job.fenced()))",

@@ -58,6 +58,15 @@ class TransactionsTest {
         assertThat(home().generations().unmerged()).extracting(Generation::rows).containsExactly(1L);
     }
 
+    /** Such a commit's digest counts its rows only from level 4, so the two differ although the rows may not. */
+    @Test
+    void aRepeatOfACommitFromLevel3ThatEndsInNullsIsNotCalledAConflict() {
+        assertThat(log(commit(1, 1, "a", new SavedDigest(7, 7, 0)))).isEqualTo(Outcome.DONE);
+
+        assertRefused(commit(1, 1, "a", new SavedDigest(7 + (1L << Integer.SIZE), 7, 0)), ErrorCode.COMMIT_FORGOTTEN);
+        assertThat(job().commits()).isOne();
+    }
+
     @Test
     void aRestoreMovesNoNameBackAndTouchesNoneThatIsInUse() {
         assertThat(log(adoption("restored", 5, 2))).isEqualTo(Outcome.DONE);
@@ -247,19 +256,12 @@ class TransactionsTest {
 
     /** Of one row with that hash, or of none for 0. */
     private static LogRecord commit(long token, long number, String cursor, long hash) {
+        return commit(token, number, cursor, hash == 0 ? null : new SavedDigest(hash, hash, hash));
+    }
+
+    private static LogRecord commit(long token, long number, String cursor, SavedDigest row) {
         return new LogRecord.Append(
-                HOME,
-                "job",
-                token,
-                0,
-                number,
-                0,
-                cursor,
-                hash == 0 ? 0 : 1,
-                new byte[] {1},
-                hash == 0 ? null : new SavedDigest(hash, hash, hash),
-                true,
-                null);
+                HOME, "job", token, 0, number, 0, cursor, row == null ? 0 : 1, new byte[] {1}, row, true, null);
     }
 
     private static LogRecord adoption(String name, long offset, long commits) {
