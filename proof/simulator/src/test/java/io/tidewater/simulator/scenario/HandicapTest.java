@@ -4,6 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -24,6 +25,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The store answers every node, but serves one worse than the others. */
 class HandicapTest {
@@ -46,6 +49,24 @@ class HandicapTest {
             }
 
             assertThat(story.owner()).as("the owner after two slow minutes").isNotEqualTo(slow);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "One slow log may be its bucket's fault", withExceptions = MultipleFailuresError.class)
+    void soDoesOneThatHasOnlyOneShard() {
+        try (var story = new Story(Settings.builder().shards(3).shardsPerNode(0), 1)) {
+            Machine slow = story.owner();
+            assertThat(shardsOf(story, slow)).isOne();
+            Client.Writer writer = story.open("steady");
+            for (int round = 0; round < 60; round++) {
+                var delay = story.hold(sentBy(slow).and(story.logging(LogRecord.Append.class)));
+                writer.append(1);
+                story.pass(2);
+                delay.lift();
+            }
+
+            assertSoftly(fault -> fault.assertThat(story.owner()).isNotEqualTo(slow));
         }
     }
 

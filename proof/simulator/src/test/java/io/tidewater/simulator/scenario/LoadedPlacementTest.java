@@ -1,6 +1,7 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.table.TableName;
@@ -27,6 +28,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The placement in a closed loop: real nodes are offered an uneven load, and one that has more than it can carry finds
@@ -111,6 +114,16 @@ class LoadedPlacementTest {
         trueCapacities.put(slow, CAPACITY / 20);
         offer(0.7, 12);
         assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its load may be what makes it late", withExceptions = MultipleFailuresError.class)
+    void soIsOneThatHasFarMoreLoadThanTheOthers() {
+        Machine slow = story.cluster.machines().getLast();
+        shares.replaceAll((table, share) -> story.cluster.ownerOf(table, 0).orElseThrow() == slow ? share : share / 4);
+        trueCapacities.put(slow, CAPACITY / 20);
+        offer(0.3, 30);
+        assertSoftly(fault -> fault.assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20));
     }
 
     @Test
