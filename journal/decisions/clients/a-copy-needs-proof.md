@@ -60,4 +60,6 @@ The cursor's note keeps the hash. Three things would have made that wrong:
 What no event shows is [one assumption](../../../docs/guarantees.md#of-programs-and-networks), with its list in the manual. Two entries there are not quite without a sign.
 An insert that takes a deferrable key early could be found by a consumer that held every row, and that Debezium never sent an event twice. And an array of nulls may stand for nested numbers, but it is also a legal value.
 
-The source's types make each event's schema longer. I did not measure the recipe's speed again. The two settings have not been run with Debezium's other connectors, whose events have no `lsn`: there a replay across an `ALTER` stops the task again.
+The source's types make each event's schema longer. One update of 30,000 rows reached the copy in 9.4, 11.1 and 11.3 s with them, and in 9.6, 11.0 and 9.7 s without. Those ran alternately, with everything on four cores.
+
+The two settings have not been run with Debezium's other connectors, whose events have no `lsn`: there a replay across an `ALTER` stops the task again.

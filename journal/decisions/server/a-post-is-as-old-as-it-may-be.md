@@ -19,4 +19,4 @@ Posts without a key are not affected, since only the node itself repeats those.
 sender that still runs asks again. That costs one more round trip for each post, on such stores only, and begins at level 5. No two nodes' clocks are compared any more.
 
 **What remains.** A proxy that holds a request for longer than its key is kept looks like a sender that repeats too late. That is an assumption in the guarantees.
-[An independent test](../testing/trying-late-copies-and-rights.md) later found that the date was taken too late in a request's life, and that the ten seconds are an assumption too.
+[An independent test](../testing/trying-late-copies-and-rights.md) later found that the date was taken too late in a request's life, and that the ten seconds are a guess.

@@ -19,7 +19,7 @@ The cause was that the node took the date when the post's handler began, and not
 stops reading, so all later requests keep the date of the first that waited, and a 410 closes the connection. The cost is one reading of the clocks for each plain request, which was not measured.
 With a `key-retention` under 24 minutes, the grace is shorter than the two minutes that a body may take, so a very slow upload can now get 410.
 
-One guess remains: that a node which wakes reads its sockets within ten seconds of running. The guarantees now state it. These alternatives were considered and not built:
+One guess remains: that a node which wakes reads its sockets within ten seconds of running. That is [a known issue](the-assumptions-against-the-last-release.md). These alternatives were considered and not built:
 
 | option | why not |
 | --- | --- |
