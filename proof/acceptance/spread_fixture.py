@@ -51,6 +51,12 @@ def download(folder: Path, cluster: FrailCluster) -> None:
         (folder / key).write_bytes(cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}/{key}", {}, b""))[2])
 
 
+def assert_trino_takes_the_names(cluster: FrailCluster, store: str) -> None:
+    """It refuses a registered metadata file whose name has any other letter than a hex digit."""
+    for table in cluster.json("table", "locations", "--store", store):
+        assert re.fullmatch(r".*/\d+-[-0-9a-f]+\.metadata\.json", table["metadata_location"]), table
+
+
 def start_node(cluster: FrailCluster, *settings: str) -> None:
     url = cluster.urls[0]
     # A node that opens the fixture calls the address that it finds there, and nothing can listen at this one.

@@ -10,6 +10,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from frail import FrailCluster
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S
 from repairs import NO_PACKS, TABLE, Writer, create, delete, post, shards_of, stop_nodes
+from spread_fixture import assert_trino_takes_the_names
 from test_accept_loss import AWAY
 from test_backup import NEW, VAULT, connect, kill_at, refusal, serve
 
@@ -105,6 +106,7 @@ def test_receipts_have_the_columns_that_only_another_tablet_remembered(frail: Fr
 
     frail.run("accept-loss", "--yes")
 
+    assert_trino_takes_the_names(frail, "s3://lake/frail")
     rows = [{"gross": 120, "price": 100, "card": None}]
     serve(frail, "s3://lake/frail")
     with connect(frail) as client:

@@ -12,7 +12,7 @@ from features_fixture import ADOPTED, CHANGED, POSTED, RESULTS, ROWS, STAGED
 from frail import FrailCluster
 from harness import ROOT
 from repairs import post
-from spread_fixture import upload
+from spread_fixture import assert_trino_takes_the_names, upload
 
 NEW_CLUSTER, NEW_BACKUP = "s3://lake/new", "s3://lake/new-vault"
 
@@ -99,6 +99,7 @@ def test_the_restored_cluster_is_backed_up_and_opens_whole(frail: FrailCluster, 
 
 def test_the_backup_is_restored_whole_and_can_be_added_to(frail: FrailCluster, stored: str) -> None:
     frail.run("restore", "--from", fixture.BACKUP, "--store", NEW_CLUSTER)
+    assert_trino_takes_the_names(frail, NEW_CLUSTER)
     frail.run("backup", "--store", fixture.CLUSTER, "--to", fixture.BACKUP)
     frail.env["TIDEWATER_STORE"] = "s3://lake/from-the-next-run"
     frail.run("restore", "--from", fixture.BACKUP, "--store", frail.env["TIDEWATER_STORE"])

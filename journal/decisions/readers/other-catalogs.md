@@ -12,6 +12,10 @@ I first tried to test it with Trino's `register_table`. That looks for the file 
 
 A table gets the new name with its next version, so one that has been idle since 0.4 keeps a name that Trino refuses. Renaming those would cost a commit for every table at the upgrade.
 
+Commands wrote old names for longer than nodes did. A command's lake began at the lowest level, and only `table locations` raised it. So a restore named an empty table's version `v-3`, and so did `accept-loss` for a version
+with recovered columns. A restore also copied each other table's name as it was. Now a command that makes versions must say its level, and a restore spells the marks of 0.3 and 0.4 in hex digits, which costs nothing, since it writes the file anew.
+The names of 0.1 and 0.2 stay: they say that the files have not been judged, and the new form has no mark for that.
+
 ## The size of a load
 
 | option | result |

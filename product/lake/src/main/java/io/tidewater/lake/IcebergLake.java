@@ -126,6 +126,13 @@ public final class IcebergLake implements Lake {
         return new IcebergLake(objects, pool, pool, pool, Runnable::run, 1 << 20, History.DEFAULT_KEEP);
     }
 
+    /** For a command that also makes versions, which hold what that level allows. */
+    public static IcebergLake forOneCommand(ObjectStore objects, int level) {
+        IcebergLake lake = forOneReading(objects);
+        lake.followLevel(() -> level);
+        return lake;
+    }
+
     /** Lets new versions hold what the cluster's level allows. Until then they hold only what every release can read. */
     public void followLevel(IntSupplier current) {
         level = current;

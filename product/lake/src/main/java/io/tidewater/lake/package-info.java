@@ -30,8 +30,8 @@
  * lack these numbers, and have {@code v} or {@code v-2}.
  *
  * <p>Two marks may come before all that, and a release that ignores them loses nothing. {@code legible-} is on a
- * {@code v-3o} that no stock reader misreads. {@code whole-} is on every new object of a table whose structs have
- * gained hundreds of fields, since format 2 could leave those out of a file whose name claimed them.
+ * {@code v-3o} that no stock reader misreads. Earlier releases put {@code whole-} on every new object of a table whose
+ * structs had gained hundreds of fields. It is no longer written or read.
  *
  * <h2>Data files</h2>
  *

@@ -7,6 +7,7 @@ import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.cli.command.Unfinished;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
+import io.tidewater.core.format.Levels;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.copy.IcebergCopier;
 import io.tidewater.repair.copy.Workshop;
@@ -54,7 +55,7 @@ final class Job implements AutoCloseable {
         return new Workshop(
                 loop,
                 pool,
-                IcebergLake.forOneReading(store),
+                IcebergLake.forOneCommand(store, Levels.NEWEST),
                 new IcebergCopier(pool),
                 Runtime.getRuntime().maxMemory());
     }

@@ -5,12 +5,14 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.cli.backup.JobsAhead;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Consent;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.port.Lake;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.repair.loss.Repair;
@@ -59,7 +61,8 @@ public final class AcceptLossCommand extends Action {
         }
         return store.read(terminal, objects -> {
             try {
-                Lake lake = IcebergLake.forOneReading(objects);
+                Lake lake = IcebergLake.forOneCommand(
+                        objects, Futures.await(ClusterFile.open(objects)).level());
                 return run(new Repair(objects, lake, System.currentTimeMillis()), terminal);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

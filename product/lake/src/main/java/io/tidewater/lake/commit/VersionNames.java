@@ -6,6 +6,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.object.RawBytes;
+import java.util.regex.Pattern;
 
 /**
  * A metadata file's name says whether stock readers misread any of its files, so that nobody need read it to know. From level 5 it
@@ -21,6 +22,7 @@ public final class VersionNames {
 
     private static final String LEGIBLE = "legible-";
     private static final String LOOSE = "loose-";
+    private static final Pattern EARLIER_MARKS = Pattern.compile("(?:whole-|loose-|legible-|r\\d+-)*v-[23]o?$");
 
     /**
      * @param outdated whether some of its files are yet to be written again for stock readers
@@ -63,15 +65,23 @@ public final class VersionNames {
         return marks.outdated() && !marks.legible();
     }
 
-    /** The key for a copy that has later columns than its files were judged by. The first round of its renewal judges them. */
-    public static String asOutdated(String key) {
-        int at = Keys.hexMarksIn(key);
-        if (at < 0) {
-            return key.replace(LEGIBLE, "").replaceFirst("(?:" + SOUND + "|" + SECOND + ")(-[^-/]+)$", OUTDATED + "$1");
+    /**
+     * The key for a copy in a restored cluster, which is at the newest level. A name that was not judged by today's rules has no form in
+     * hex digits, and stays.
+     *
+     * @param hasLaterColumns than its files were judged by. The first round of its renewal then judges them
+     */
+    public static String ofCopy(String key, boolean hasLaterColumns) {
+        if (!isJudged(key) && !(hasLaterColumns && has(key, SECOND))) {
+            return key;
         }
         Marks marks = Marks.in(key);
-        return new Marks(true, false, marks.loose(), marks.rawBytes()).stemAfter(key.substring(0, at), HEX_FROM_LEVEL)
-                + key.substring(key.lastIndexOf('-'));
+        Marks kept = hasLaterColumns ? new Marks(true, false, marks.loose(), marks.rawBytes()) : marks;
+        int checksumAt = key.lastIndexOf('-');
+        int at = Keys.hexMarksIn(key);
+        String prefix =
+                at < 0 ? EARLIER_MARKS.matcher(key.substring(0, checksumAt)).replaceFirst("") : key.substring(0, at);
+        return kept.stemAfter(prefix, HEX_FROM_LEVEL) + key.substring(checksumAt);
     }
 
     /** For an earlier release's version it errs towards a renewal, whose first round finds out. */

@@ -311,7 +311,7 @@ public final class IcebergCopier implements BaseCopier {
                     hasLaterColumns ? table.schemaId() : last.schemaId());
             Timeline timeline = base.numbered(last.sequenceNumber());
             Upload version = rename(
-                    hasLaterColumns ? VersionNames.asOutdated(base.metadataKey()) : base.metadataKey(),
+                    VersionNames.ofCopy(base.metadataKey(), hasLaterColumns),
                     CommitChecks.readableJson(
                             table.name(),
                             metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())

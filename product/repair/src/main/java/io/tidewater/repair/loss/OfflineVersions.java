@@ -35,8 +35,7 @@ public final class OfflineVersions {
     public OfflineVersions(ObjectStore store, long nowMillis) {
         this.store = store;
         this.nowMillis = nowMillis;
-        this.lake = IcebergLake.forOneReading(store);
-        lake.followLevel(() -> Levels.NEWEST);
+        this.lake = IcebergLake.forOneCommand(store, Levels.NEWEST);
     }
 
     /**
