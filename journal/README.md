@@ -316,6 +316,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A simulator with finite cores, links and connections](decisions/testing/finite-simulator.md)
 - [Freezing format 3 with buckets and specimens](decisions/testing/freezing-format-3.md)
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
+- [The history check of 0.5, on separate machines](decisions/testing/history-check-of-0.5-on-separate-machines.md) Do the promises hold when machines lose power, and why did one old run there fail?
 - [The history check, on batch jobs, the placer and logs that move](decisions/testing/history-check-of-batch-jobs.md)
 - [The history check, on deletes, replacements, retention and changed columns](decisions/testing/history-check-of-removals.md)
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)

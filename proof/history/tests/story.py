@@ -141,6 +141,7 @@ class Story(dict[str, Event]):
         self._add("old look-up", "lookup", {"table": "web.clicks", "fresh": False, "whole": True}, version("v3", 3))
         for short in self["old look-up"].reply["snapshots"][:2]:
             del short["rows"], short["added"]
+        self._scan("merged scan", FIRST, SECOND, base_only=True, table_id="clicks-id", merges=[[2, 3, 3]])
         self._add("merged look-up", "merged_lookup", TABLE | {"merged": 3}, version("v3", 3))
         self._add("look-up", "lookup", {"table": "web.clicks", "fresh": False, "whole": True}, version("v3", 3))
 
@@ -185,6 +186,11 @@ class Story(dict[str, Event]):
         self._add("next run", "job_run", {"run": "c"}, {"result": "done"})
         whole = [[1, "b"], [2, "b"], [3, "c"]]
         self._add("second output", "job_output", {"table": "j.b"}, {"result": "rows", "rows": whole})
+        self._add("last feed", "job_feed", {"ids": [4]}, {"result": "done"})
+        self._add("unanswered run", "job_run", {"run": "d"}, {"result": "no_reply"})
+        self._add("job open", "job_open", {}, {"result": "done"})
+        for name, output in [("opened output", "j.a"), ("other opened output", "j.b")]:
+            self._add(name, "job_output", {"table": output}, {"result": "rows", "rows": [*whole, [4, "d"]]})
 
     def _run_batch_jobs(self) -> None:
         """One copy commits and is fenced. The other is killed as it commits parts, and a third finds them stored."""
@@ -255,6 +261,7 @@ class Story(dict[str, Event]):
         self._add("keyed scan", "keyed_read", KEYED, standing((1, 30, 0), (2, 30, 1), (30, 30, 2)))
         later = [[1, 0, False], [1, 0, False], [2, 0, True], [31, 0, False]]
         self._add("keyed update", "keyed_write", KEYED | {"rows": later}, done)
+        self._add("get", "keyed_get", KEYED | {"key": 31}, standing((31, 31, 3)))
         now = standing((1, 31, 1), (30, 30, 2), (31, 31, 3))
         changes = {"rows": [[1, 31, 1, False], [2, 31, 2, True], [31, 31, 3, False]]}
         ways = {"key": 2, "got": [], "count": 3, "stock": now["rows"], "changes": changes, "forgets": False}

@@ -1,5 +1,6 @@
 """What the catalog says of a table's past: docs/catalog.md, "Following a table"."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -62,9 +63,31 @@ def history_is_kept_by_time(facts: Facts) -> Cases:
 
 def look_ups_show_every_merge(facts: Facts) -> Cases:
     """A table of one tablet may put its versions off, but a look-up waits for one. The last release might not."""
-    since = max((event.done for event in facts.of("fault") if event.request["fault"] == "roll"), default=0)
+    since = _last_roll(facts)
     for event in facts.of("merged_lookup", "version"):
         snapshots, merged = event.reply["snapshots"], event.request["merged"]
         shown = totals_of(snapshots[-1]).get(0, 0) if snapshots else 0
         if event.sent >= since and event.reply["table_id"] == event.request["table_id"]:
             yield f"{event} shows {shown} generations, after {merged} were merged" if shown < merged else None
+
+
+def base_scans_show_every_merge(facts: Facts) -> Cases:
+    """A base-only scan waits for that version too. It has the rows of any older snapshot, and of the merges since."""
+    sizes: dict[str, set[tuple[int, int]]] = defaultdict(lambda: {(0, 0)})
+    for event in facts.of("merged_lookup", "version"):
+        for newest in event.reply["snapshots"][-1:]:
+            sizes[event.reply["table_id"]].add((totals_of(newest).get(0, 0), newest["rows"]))
+    since = _last_roll(facts)
+    for event in facts.of("scan", "rows"):
+        if (merges := event.request.get("merges")) and event.sent >= since:
+            due = max(
+                rows + sum(added for first, _, added in merges if first > generations)
+                for generations, rows in sizes[event.request["table_id"]]
+                if generations <= merges[-1][1]
+            )
+            held = sum(entry[1] for entry in event.reply["batches"])
+            yield f"{event} holds {held} rows, after {due} were merged" if held < due else None
+
+
+def _last_roll(facts: Facts) -> float:
+    return max((event.done for event in facts.of("fault") if event.request["fault"] == "roll"), default=0)

@@ -112,6 +112,13 @@ def _faults_in(read: Event, possible: dict[int, list[Row]]) -> Iterator[str]:
             yield f"{read} has {found.get(key)} for key {key}, and not one of {allowed}"
 
 
+def gets_see_earlier_writes(facts: Facts) -> Cases:
+    """Each asks the table itself, and no receipt, for the witness of a write that has been acknowledged."""
+    for event in facts.of("keyed_get", "standing"):
+        witness, found = event.request["key"], [row[:2] for row in event.reply["rows"]]
+        yield None if found == [[witness, witness]] else f"{event} gives {found} for the key {witness}"
+
+
 def _receipts(facts: Facts) -> list[Event]:
     return [event for event in facts.of("keyed_read", "standing") if "changes" in event.reply]
 

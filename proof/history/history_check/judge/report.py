@@ -60,6 +60,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.since_gives_exactly_the_new_rows,
         checkpoints.base_never_goes_back,
         history.look_ups_show_every_merge,
+        history.base_scans_show_every_merge,
         history.history_is_kept_by_time,
     ],
     "3. Checkpoints never lose or duplicate a row": [
@@ -93,6 +94,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         repeats.parts_are_committed_once,
         transactions.jobs_handle_each_row_once,
         several_outputs.jobs_reach_every_output_once,
+        several_outputs.outputs_keep_in_step,
     ],
     "7. Rows and values leave only when asked for": [
         removals.deletes_remove_earlier_rows,
@@ -109,6 +111,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
     "8. A table with a primary key has one row for each key": [
         keys.keyed_reads_are_prefixes,
         keys.one_row_stands_for_each_key,
+        keys.gets_see_earlier_writes,
         keys.receipts_agree_on_keys,
         keys.changes_keep_copies_exact,
     ],

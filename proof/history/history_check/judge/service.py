@@ -65,6 +65,7 @@ OF_KEYED_TABLES = {
     # A late copy of an open fences the writer, and a late copy of a write may be forgotten.
     "keyed_copy": {"done", "stream_fenced", "transaction_fenced", "commit_forgotten"},
     "keyed_read": {"standing"},
+    "keyed_get": {"standing"},
     # A receipt may expire, and a change may come twice. `ChangesKeepCopiesExact` judges each `bad_position`.
     "keyed_step": {"done", "standing", "bad_position", "schema_conflict", "commit_forgotten", "stream_fenced"},
 }

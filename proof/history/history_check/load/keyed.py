@@ -70,6 +70,7 @@ class _Keyed:
         self._path = f"/v1/tables/{table.name}"
         self._key: Json = table.primary_key or {}
         self._followed: Json = {"position": "start", "rows": []}
+        self._last_witness: int | None = None
 
     def write_as(self, name: str, pause_seconds: float) -> None:
         """Writes in every way, one write at a time, until one is refused."""
@@ -112,13 +113,22 @@ class _Keyed:
         noted = [[row["id"], row["version"], "_delete" in row] for row in rows]
         event = client.recorder.begin("keyed_write", request | {"rows": noted}, "")
         client.recorder.finish(event, reply := client.insist(send))
-        if outcome(reply) == "done" and random.random() < 0.1:
-            client.spawn(lambda: client.pause(4) and send())
+        if outcome(reply) == "done":
+            self._last_witness = rows[-1]["id"]
+            if random.random() < 0.1:
+                client.spawn(lambda: client.pause(4) and send())
         return reply
 
     def scan(self, client: Client) -> None:
-        body = {"base_only": random.random() < 0.3}
-        client.fetch("keyed_read", self.table.request("scan", **body), f"{self._path}/scan", body, scanned)
+        path, witness = f"{self._path}/scan", self._last_witness
+        if witness and random.random() < 0.2:
+            client.fetch("keyed_get", self.table.request("get", key=witness), path, self._getting(witness), scanned)
+        else:
+            body = {"base_only": random.random() < 0.3}
+            client.fetch("keyed_read", self.table.request("scan", **body), path, body, scanned)
+
+    def _getting(self, key: int) -> Json:
+        return {"key": [str(key) if name == "id" else f"k{key}" for name in self._key["columns"]]}
 
     def follow(self) -> None:
         """Reads a receipt in every way. That is recorded with the times of its checkpoint."""
@@ -129,10 +139,9 @@ class _Keyed:
         if outcome(whole := scan({}, scanned)) != "standing":
             return
         key = random.randrange(KEYS)
-        values = [str(key) if name == "id" else f"k{key}" for name in self._key["columns"]]
         event.reply = whole | {
             "key": key,
-            "got": scan({"key": values}, scanned).get("rows"),
+            "got": scan(self._getting(key), scanned).get("rows"),
             "count": scan({"count": True}).get("count"),
             "stock": self._read_as_stock(receipt),
             "earlier": self._followed["rows"],

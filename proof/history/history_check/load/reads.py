@@ -77,11 +77,18 @@ def look_up(client: Client, table: str, fresh: bool) -> Json:
     return _load(client, "lookup", {"table": table, "fresh": fresh, "whole": whole}, path)
 
 
-def look_up_after_a_merge(client: Client, table: Table) -> None:
-    """Only if the table's one tablet has a merge that is in no version yet."""
-    if merges := client.call(table.request("read_tablet", tablet=0)).get("merges"):
-        request = table.request("lookup", merged=merges[-1]["to"])
-        _load(client, "merged_lookup", request, _catalog_path(table.name, fresh=False))
+def read_after_a_merge(client: Client, table: Table) -> None:
+    """Only if the table's one tablet has a merge that is in no version yet. Each kind of read must have it made."""
+    if not (merges := client.call(table.request("read_tablet", tablet=0)).get("merges")):
+        return
+    if random.random() < 0.5:
+        sizes = [[merge["from"], merge["to"], sum(file["rows"] for file in merge["files"])] for merge in merges]
+        body = {"base_only": True}
+        client.fetch(
+            "scan", table.request("scan", merges=sizes, **body), f"/v1/tables/{table.name}/scan", body, scanned
+        )
+    request = table.request("lookup", merged=merges[-1]["to"])
+    _load(client, "merged_lookup", request, _catalog_path(table.name, fresh=False))
 
 
 def look_up_pinned(client: Client, receipt: Json) -> Json:

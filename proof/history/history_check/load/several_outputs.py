@@ -62,8 +62,8 @@ class SeveralOutputs:
         self._client.insist(partial(self._client.fetch, "job_feed", {"ids": ids}, path, body, _done, key))
 
     def _read(self, table: str) -> None:
-        request, path = {"table": table, "outputs": self._outputs}, f"/v1/tables/{table}/scan"
-        self._client.insist(partial(self._client.fetch, "job_output", request, path, {}, _rows))
+        body, path = {"base_only": random.random() < 0.4}, f"/v1/tables/{table}/scan"
+        self._client.insist(partial(self._client.fetch, "job_output", {"table": table} | body, path, body, _rows))
 
     def _run_by_library(self) -> None:
         event = self._client.recorder.begin("job_run", {"run": uuid.uuid4().hex}, PYTHON_CLIENT)
@@ -76,8 +76,9 @@ class SeveralOutputs:
 
     def _copy_ids(self, run: str) -> Json:
         """It gives the first failure. A slow request is sent again, and its first copy may arrive late."""
-        if outcome(opened := self._step(f"/v1/jobs/{NAME}/open", {"inputs": self._inputs})) != "done":
+        if outcome(opened := self._step(f"/v1/jobs/{NAME}/open", {"inputs": self._inputs}, "job_open")) != "done":
             return opened
+        self._client.spawn(partial(self._read, random.choice(self._outputs)))
         rows = []
         for new in opened["inputs"].values():
             path, body = f"/v1/tables/{new['pinned_name']}/scan", {"since": new["since"]}
@@ -94,8 +95,8 @@ class SeveralOutputs:
 
         return self._client.insist(partial(self._client.fetch, "job_step", {}, "/v1/calls", {"calls": [call]}, parse))
 
-    def _step(self, path: str, body: Json | bytes) -> Json:
-        return self._client.insist(partial(self._client.fetch, "job_step", {}, path, body, _done))
+    def _step(self, path: str, body: Json | bytes, kind: str = "job_step") -> Json:
+        return self._client.insist(partial(self._client.fetch, kind, {}, path, body, _done))
 
 
 def _done(content: bytes) -> Json:

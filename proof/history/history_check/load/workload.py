@@ -205,9 +205,7 @@ class Workload:
         self._actors.repeat("scans", 4, 0.6, self._scan)
         self._actors.repeat("counts", 4, 0.1, self._count)
         self._actors.repeat("look-ups", 2, 0.4, partial(self._client.impatiently, self._look_up))
-        self._actors.repeat(
-            "look-ups after merges", 1, 4, partial(reads.look_up_after_a_merge, self._client, self._unread)
-        )
+        self._actors.repeat("reads after merges", 1, 4, partial(reads.read_after_a_merge, self._client, self._unread))
         self._actors.repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
         self._actors.repeat("asking for a tablet's claim", 1, 0.1, self._ask_for_a_claim)
         self._actors.repeat("schema changes", 1, 2, self._change_schema)
