@@ -188,7 +188,7 @@ class Story(dict[str, Event]):
         self._add("second output", "job_output", {"table": "j.b"}, {"result": "rows", "rows": whole})
         self._add("last feed", "job_feed", {"ids": [4]}, {"result": "done"})
         self._add("unanswered run", "job_run", {"run": "d"}, {"result": "no_reply"})
-        self._add("job open", "job_open", {}, {"result": "done"})
+        self._add("job open", "job_open", {}, {"result": "done", "new": []})
         for name, output in [("opened output", "j.a"), ("other opened output", "j.b")]:
             self._add(name, "job_output", {"table": output}, {"result": "rows", "rows": [*whole, [4, "d"]]})
 

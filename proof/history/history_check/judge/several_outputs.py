@@ -36,23 +36,29 @@ def jobs_reach_every_output_once(facts: Facts) -> Cases:
 def outputs_keep_in_step(facts: Facts) -> Cases:
     """An output loses no run, is at most one behind another, and has every earlier run once the job is opened again."""
     reads = [(event, {run for _, run in event.reply["rows"]}) for event in facts.of("job_output", "rows")]
-    stored = {run for _, held in reads for run in held}
-    ends = {run.request["run"]: run.done for run in facts.of("job_run") if run.request["run"] in stored}
     for read, held in reads:
         earlier = [(event, runs) for event, runs in reads if event.done < read.sent]
         own = {run for event, runs in earlier if event.request["table"] == read.request["table"] for run in runs}
-        opened = max((event.sent for event in facts.of("job_open", "done") if event.done < read.sent), default=0)
         if own - held:
             yield f"{read} lacks a run that an earlier read of it held"
         elif len(behind := {run for _, runs in earlier for run in runs} - held) > 1:
             yield f"{read} is {len(behind)} runs behind another output"
         else:
-            unfinished = any(end < opened for run, end in ends.items() if run not in held)
-            yield f"{read} lacks a run that had ended before the job was opened again" if unfinished else None
+            missing = _passed_by_opening(facts, read) - {each for each, _ in read.reply["rows"]}
+            yield f"{read} lacks the ids {sorted(missing)[:10]}, which the job had passed" if missing else None
+
+
+def _passed_by_opening(facts: Facts, read: Event) -> set[int]:
+    """The ids that the last opening before this read did not find new, although they had been fed."""
+    openings = [event for event in facts.of("job_open") if event.done < read.sent]
+    return {each for last in openings[-1:] for each in _fed_before(facts, last.sent) - set(last.reply["new"])}
+
+
+def _fed_before(facts: Facts, time: float) -> set[int]:
+    return {each for event in facts.of("job_feed", "done") if event.done < time for each in event.request["ids"]}
 
 
 def _due(facts: Facts, reads: list[tuple[Event, dict[int, str]]], read: Event) -> set[int]:
     """A run that succeeded has covered all that was fed, or that any output showed, before it began."""
     began = max((run.sent for run in facts.of("job_run", "done") if run.done < read.sent), default=0)
-    fed = {each for event in facts.of("job_feed", "done") if event.done < began for each in event.request["ids"]}
-    return fed.union(*(held for earlier, held in reads if earlier.done < began))
+    return _fed_before(facts, began).union(*(held for earlier, held in reads if earlier.done < began))

@@ -12,7 +12,7 @@ from history_check.load.client import Client
 from history_check.load.jobs import Access, Job, JobProcess
 from history_check.load.tables import Table
 from history_check.load.transactions import COMMIT_RISK, as_lines
-from history_check.record import PYTHON_CLIENT, Json, outcome
+from history_check.record import PYTHON_CLIENT, Event, Json, outcome
 
 NAME = "both"
 FIELDS = [
@@ -76,8 +76,10 @@ class SeveralOutputs:
 
     def _copy_ids(self, run: str) -> Json:
         """It gives the first failure. A slow request is sent again, and its first copy may arrive late."""
-        if outcome(opened := self._step(f"/v1/jobs/{NAME}/open", {"inputs": self._inputs}, "job_open")) != "done":
+        recorder, sent = self._client.recorder, self._client.recorder.now()
+        if outcome(opened := self._step(f"/v1/jobs/{NAME}/open", {"inputs": self._inputs})) != "done":
             return opened
+        opening = Event("job_open", sent, recorder.now())
         self._client.spawn(partial(self._read, random.choice(self._outputs)))
         rows = []
         for new in opened["inputs"].values():
@@ -86,6 +88,8 @@ class SeveralOutputs:
             if outcome(read) != "rows":
                 return read
             rows += [{"id": each, "run": run} for each, _ in read["rows"]]
+        opening.reply = {"result": "done", "new": [row["id"] for row in rows]}
+        recorder.write(opening)
         parts = {table: [self._step(f"/v1/tables/{table}/parts", as_lines(rows))["part"]] for table in self._outputs}
         return self._step(f"/v1/jobs/{NAME}/commit", {"handle": opened["handle"], "outputs": parts})
 
@@ -95,8 +99,8 @@ class SeveralOutputs:
 
         return self._client.insist(partial(self._client.fetch, "job_step", {}, "/v1/calls", {"calls": [call]}, parse))
 
-    def _step(self, path: str, body: Json | bytes, kind: str = "job_step") -> Json:
-        return self._client.insist(partial(self._client.fetch, kind, {}, path, body, _done))
+    def _step(self, path: str, body: Json | bytes) -> Json:
+        return self._client.insist(partial(self._client.fetch, "job_step", {}, path, body, _done))
 
 
 def _done(content: bytes) -> Json:
