@@ -7,7 +7,6 @@ from uuid import uuid4
 import polars
 import pyarrow as pa
 import pytest
-from conftest import known
 
 from tidewater import Client, TidewaterError
 
@@ -32,7 +31,6 @@ def test_a_null_map_stays_null(tw: Client, monkeypatch: pytest.MonkeyPatch) -> N
     assert frame.to_dicts() == wanted.to_dicts()
 
 
-@known("Polars 1.33 cannot import a uuid column")
 def test_a_uuid_is_read_as_bytes(tw: Client, monkeypatch: pytest.MonkeyPatch) -> None:
     columns = {"id": pa.uuid(), "deep": pa.list_(pa.struct({"id": pa.uuid()})), "by": pa.map_(pa.string(), pa.uuid())}
     table, key = tw.create_table(f"older.t{uuid4().hex}", columns).name, uuid4()
@@ -42,7 +40,7 @@ def test_a_uuid_is_read_as_bytes(tw: Client, monkeypatch: pytest.MonkeyPatch) ->
 
     def older(rows: pa.Table) -> Any:
         if "arrow.uuid" in str(rows.schema.types):
-            pytest.fail("Polars 1.33 raises ComputeError: cannot create series from Extension")
+            raise polars.exceptions.ComputeError("cannot create series from Extension")
         return usual(rows)
 
     monkeypatch.setattr(polars, "DataFrame", older)

@@ -85,18 +85,34 @@ def table_of(rows: Any) -> pa.Table:
 
 
 def to_polars(polars: Any, table: pa.Table) -> Any:
-    """Polars has lists for maps, and its older releases make an empty one of a null map."""
-    if any(holds(arrow, pa.types.is_map) for arrow in table.schema.types):
-        probe = pa.table({"map": pa.array([None], pa.map_(pa.string(), pa.string()))})
-        if not polars.DataFrame(probe)["map"].null_count():
-            table = table.cast(pa.schema(map(_with_lists_for_maps, table.schema)))
+    """Polars has lists for maps, and bytes for uuids. Its older releases make an empty list of a null map, and refuse a uuid."""
+    if _refuses_uuids(polars, table.schema) or _loses_null_maps(polars, table.schema):
+        table = table.cast(pa.schema(map(_as_polars_holds_it, table.schema)))
     return polars.DataFrame(table)
 
 
-def _with_lists_for_maps(field: pa.Field) -> pa.Field:
-    if not holds(field.type, pa.types.is_map):
+def _refuses_uuids(polars: Any, schema: pa.Schema) -> bool:
+    if any(holds(arrow, pa.uuid().storage_type.equals) for arrow in schema.types):
+        try:
+            polars.DataFrame(pa.table({"id": pa.array([None], pa.uuid())}))
+        except polars.exceptions.ComputeError:
+            return True
+    return False
+
+
+def _loses_null_maps(polars: Any, schema: pa.Schema) -> bool:
+    if not any(holds(arrow, pa.types.is_map) for arrow in schema.types):
+        return False
+    probe = pa.table({"map": pa.array([None], pa.map_(pa.string(), pa.string()))})
+    return not polars.DataFrame(probe)["map"].null_count()
+
+
+def _as_polars_holds_it(field: pa.Field) -> pa.Field:
+    if field.type == pa.uuid():
+        return field.with_type(field.type.storage_type)
+    if not pa.types.is_nested(field.type):
         return field
-    inner = [_with_lists_for_maps(field.type.field(at)) for at in range(field.type.num_fields)]
+    inner = [_as_polars_holds_it(field.type.field(at)) for at in range(field.type.num_fields)]
     return field.with_type(pa.struct(inner) if pa.types.is_struct(field.type) else pa.list_(inner[0]))
 
 
