@@ -50,6 +50,21 @@ The run came before the auditor was narrowed. For `R08-lend…` the script print
 | a remade topic that feeds another table; a dead letter's offset that an election reuses; a dropped table after an election | **Lost**, and back in `ProgressTest`. All pass |
 | a zombie commits no offset | **Lost.** As written it fails: the zombie now commits 3, which is harmless where its successor has stored 5. `aZombieCommitsNoOffsetForRecordsThatNobodyHasStored` holds it to what matters |
 
+### Six files that the first reading missed
+
+A later independent model-run test compared these with 1e1de1ee, case by case. One behaviour had lost its only test.
+
+| removed | verdict | why |
+| --- | --- | --- |
+| `test_sudden_exits.py`, five tests, when it was `test_unheard_exits.py` | gone with the behaviour, and **three ways restored** | They told a job that had heard of a lost batch from one that had not. Hearing no longer excuses a loss, so each case that expected status 0 for it is now wrong on purpose. Most that expected 1 are in `test_unsettled_losses.py`. A callback, a wait for the first exception and a dropped generator were not, and are there now. They pass. The Ctrl-C case now reads the cursor where it reopened, as the new rule demands |
+| `test_worker_races.py` | gone with the behaviour | It tested a race inside the same guess, through classes that no longer exist. "leaves it in a pool" and "ends a thread" hold the outcome |
+| `test_known_repeats.py`, a commit that ends in nulls across the rise to level 4 | **restored**, as a test of the stated limit | It was an expected failure, and the fault was not fixed: the changelog now tells users to expect `commit_forgotten`. But nothing checked that such a repeat is not called a conflict, which would be a wrong answer. `TransactionsTest.aRepeatOfACommitFromLevel3ThatEndsInNullsIsNotCalledAConflict` does, and passes |
+| `test_known_repeats.py`, two changes of rules on a node of 0.3 | gone with the behaviour | No client of this release supports that node. `RepeatedRulesTest` has the race on today's |
+| `test_near_repeats.py`, a stream's batches across that rise | moved | `test_a_batch_of_format_3_is_known_though…` has every assertion, on the fixture `hashed-3` |
+| `test_near_repeats.py`, an append, a commit and a post across that rise | moved, in parts | `test_features_fixture.py` repeats a commit and posts that 0.3 stored, and `test_spread_fixture.py` an append. A repeat of those very rows after a rename is no longer tried |
+| `test_known_recoveries.py`, jobs that feed each other | moved, and stricter | The fault was fixed. `test_a_backup_holds_the_inputs_of_jobs_in_a_circle_that_never_rest` has circles of 2 and 13 tables, counts the rows, and verifies the result. Its jobs keep their cursors in streams, where the old test's used transactions, which the tests beside it still use |
+| `LedgerTest` | gone with the behaviour | The sink no longer keeps its progress in Kafka's commits, so their limit of 4,096 bytes does not bind it. `aPartitionMayFeedMoreTablesThanOneCursorCanList` holds the limit that replaced it |
+
 ## The promises
 
 No named promise is weaker than at 0785ddd14 or in 0.4. These statements around them are:
