@@ -85,7 +85,7 @@ def table_of(rows: Any) -> pa.Table:
 
 
 def to_polars(polars: Any, table: pa.Table) -> Any:
-    """Polars has lists for maps, and bytes for uuids. Its older releases make an empty list of a null map, and refuse a uuid."""
+    """Polars has lists for maps, and bytes for uuids. Its older releases lose null maps, and refuse uuids."""
     if _refuses_uuids(polars, table.schema) or _loses_null_maps(polars, table.schema):
         table = table.cast(pa.schema(map(_as_polars_holds_it, table.schema)))
     return polars.DataFrame(table)
