@@ -68,9 +68,16 @@ final class SendBacklog {
             return 0;
         }
         return refused.totalPendingWriteBytes()
-                + (channel instanceof EpollSocketChannel socket
-                        ? Kernel.queuedBytes(socket.fd().intValue())
-                        : 0);
+                + (channel instanceof EpollSocketChannel socket ? unacknowledgedBytes(socket) : 0);
+    }
+
+    /**
+     * A peer may put off acknowledging a lone last segment for 40 ms, to do so with its answer. That says nothing of the link, and where
+     * packets are large, such a segment has up to 64 kB.
+     */
+    private static int unacknowledgedBytes(EpollSocketChannel socket) {
+        int bytes = Kernel.queuedBytes(socket.fd().intValue());
+        return bytes >= LEAST_BYTES && bytes <= socket.tcpInfo().sndMss() ? 0 : bytes;
     }
 
     /** A class of its own, so that only a program that uploads links the call. */

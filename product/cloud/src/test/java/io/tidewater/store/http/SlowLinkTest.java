@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,48 @@ class SlowLinkTest {
         }
     }
 
+    /** On loopback a body of this size is one segment, once the store has shown its window in the first round. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theLinkIsNotFullWhileTheStoreOnlyDelaysItsAcknowledgements() throws Exception {
+        int size = 40_000;
+        byte[] stored = "HTTP/1.1 200 OK\r\nETag: \"e\"\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8);
+        server.close();
+        server = new ServerSocket();
+        server.setReceiveBufferSize(1 << 20);
+        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+        var peers = new ArrayList<Socket>();
+        try (var store = open("http")) {
+            Bucket bucket = store.stripes().getFirst();
+            for (int round = 0; round < 4; round++) {
+                var puts = IntStream.range(0, 24)
+                        .mapToObj(i -> bucket.put("k" + i, new byte[size]))
+                        .toList();
+                while (peers.size() < puts.size()) {
+                    peers.add(server.accept());
+                }
+                for (Socket peer : peers) {
+                    skipRequest(peer, size);
+                }
+                Thread.sleep(80);
+                assertThat(round > 0 && bucket.isLinkFull()).isFalse();
+
+                while (bucket.isLinkFull()) {
+                    Thread.sleep(10);
+                }
+                for (Socket peer : peers) {
+                    peer.getOutputStream().write(stored);
+                    peer.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
+                }
+                puts.forEach(CompletableFuture::join);
+            }
+        } finally {
+            for (Socket peer : peers) {
+                peer.close();
+            }
+        }
+    }
+
     @Test
     void aStoreThatFinishesNoHandshakeIsOfferedOnlySoManyConnections() throws Exception {
         var taken = new ArrayList<Socket>();
@@ -175,6 +218,14 @@ class SlowLinkTest {
 
     private CloudStore open(String scheme) {
         return CloudStore.open("s3://lake", scheme + "://127.0.0.1:" + server.getLocalPort(), "id", "secret");
+    }
+
+    /** The body is all zeros, and the head has none. */
+    private static void skipRequest(Socket peer, int bodyBytes) throws IOException {
+        while (peer.getInputStream().read() > 0) {
+            // Still in the head.
+        }
+        peer.getInputStream().skipNBytes(bodyBytes - 1);
     }
 
     private static Transfer.Progress progressOf(CompletableFuture<?> reply) {
