@@ -276,12 +276,14 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
 
 def test_events_that_leave_a_doubt_stop_the_copy_before_it_differs(copy: Copy) -> None:
     identity, columns = "REPLICA IDENTITY FULL", "columns have changed"
+    take = "set constraints all deferred; insert into T values (1, 12)"
     swap = "alter table T rename n to x; alter table T rename m to n; alter table T rename x to m"
     stops = {
         "index_delete": ("delete from T where id = 1", identity),
         "index_key": ("update T set id = 2 where id = 1", identity),
         "index_code": ("update T set code = 12 where id = 1", identity),
         "deferred": ("update T set id = id + 1", "DEFERRABLE"),
+        "deferred_insert": (f"begin; {take}; delete from T where code = 11; commit", "DEFERRABLE"),
         "filled": ("alter table T add tags text[] default '{a}'; insert into T values (2, 12)", columns),
         "padded": ("alter table T alter word type char(5); insert into T values (2, 12)", columns),
         "doubled": ("alter table T alter n type bigint using 2 * n; insert into T values (2, 12)", columns),
@@ -291,7 +293,7 @@ def test_events_that_leave_a_doubt_stop_the_copy_before_it_differs(copy: Copy) -
     }
     script = []
     for table in stops:
-        key = "id int primary key deferrable" if table == "deferred" else "id int primary key"
+        key = "id int primary key deferrable" if table.startswith("deferred") else "id int primary key"
         kind = f"using index {table}_code_key" if table.startswith("index") else "full"
         script += [
             f"create table {table} ({key}, code int not null unique, n int, m int, word char(3))",
@@ -310,8 +312,8 @@ def test_events_that_leave_a_doubt_stop_the_copy_before_it_differs(copy: Copy) -
     for table, (_, message) in stops.items():
         await_failure(copy.worker, table, message)
         codes = copy.client.scan(f"shop.{table}").to_arrow().sort_by("id")["code"].to_pylist()
-        # The first row has taken the second's key, and would have been deleted next.
-        assert codes == ([10] if table == "deferred" else [10, 11]), table
+        # Under a deferred key, one row has taken another's key, and would have been deleted next.
+        assert codes == {"deferred": [10], "deferred_insert": [10, 12]}.get(table, [10, 11]), table
 
     status = str(ask_worker(copy.worker, "GET", "/connectors/filled/status"))
     [code, setting] = re.findall(r"add (\w+-\w+) to (\S+)", status)[0]

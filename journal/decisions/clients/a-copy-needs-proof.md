@@ -34,7 +34,10 @@ The proof is an old row whose key cannot be a stand-in, or which has a value in 
 The price is that the recipe now needs `REPLICA IDENTITY FULL`, or the table's topic in `accept.keys.of`. A table with only required columns needs that word too, once a key with a zero in it changes.
 
 A `DEFERRABLE` key that one statement shifts gives: delete 1, insert 2, delete 2, insert 3. If the rows are otherwise equal, one row that moves twice gives the same.
-So a delete that follows a change of key in its transaction stops the task, and the same word lifts that. I rejected remembering each transaction's keys: that memory is unbounded, and a restart loses it.
+So the delete of a key that its transaction has inserted stops the task, and the same word lifts that. The note keeps the hashes of 200 such keys, and after more any delete counts.
+
+My first rule kept no keys, and stopped at any delete that followed a change of key. It stopped harmless updates of many keys, and missed a plain insert that takes a key early.
+Keys in the task's memory would be lost at a restart. A Bloom filter of the same size would stop about one in five transactions of 100 inserts and 100 deletes, by arithmetic, and no manual could say when.
 
 ## Changes of columns
 
@@ -53,12 +56,11 @@ The cursor's note keeps the hash. Three things would have made that wrong:
 
 ## The test
 
-`test_database.py` makes nine such changes on real PostgreSQL and Debezium. The sink as it was went on through all nine, and each copy was wrong. Now each task stops, with the rows from before the doubtful event.
+`test_database.py` makes ten such changes on real PostgreSQL and Debezium. I ran the first nine with the sink as it was: it went on through all, and each copy was wrong. Now each task stops, with the rows from before the doubtful event.
 
 ## What is left
 
-What no event shows is [one assumption](../../../docs/guarantees.md#of-programs-and-networks), with its list in the manual. Two entries there are not quite without a sign.
-An insert that takes a deferrable key early could be found by a consumer that held every row, and that Debezium never sent an event twice. And an array of nulls may stand for nested numbers, but it is also a legal value.
+What no event shows is [one assumption](../../../docs/guarantees.md#of-programs-and-networks), with its list in the manual. One entry there is not quite without a sign: an array of nulls may stand for nested numbers. But it is also a legal value.
 
 The source's types make each event's schema longer. One update of 30,000 rows reached the copy in 9.4, 11.1 and 11.3 s with them, and in 9.6, 11.0 and 9.7 s without. Those ran alternately, with everything on four cores.
 

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Field;
 import io.tidewater.client.stream.FormerNames;
-import io.tidewater.kafka.Note.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -183,23 +182,24 @@ final class Debezium {
             }
         }
         Object op = record.value() instanceof Struct event ? event.get("op") : null;
-        Position at = positionOf(record);
-        Position lastMove =
-                op == null || at.transaction() == note.lastMove().transaction() ? note.lastMove() : Position.NONE;
+        long transaction = inSource(record, "txId") instanceof Long id ? id : 0;
+        long lsn = inSource(record, "lsn") instanceof Long position ? position : 0;
+        int keyHash = key == null ? 0 : Utils.murmur2(key);
         if (!settings.acceptsKeysOf(record.originalTopic())) {
             requireProvedKey(record, op, note.wasDelete());
-            refuseShiftedKey(record, op, lastMove);
+            if ("d".equals(op) && note.inserts().mayHaveBefore(transaction, lsn, keyHash)) {
+                throw sharedKey(record);
+            }
         }
-        // Nothing changes a table while its columns change, so a lower position marks an event that Debezium sends
-        // again.
-        boolean isReplay = !"r".equals(op) && at.lsn() > 0 && at.lsn() < note.columnsSince();
+        // An ALTER locks its table, so an event from before it is one that Debezium sends again.
+        boolean isReplay = !"r".equals(op) && lsn > 0 && lsn < note.columnsSince();
         String columns = op == null || isReplay ? note.columns() : admitColumns(row, note.columns());
         return new Note(
                 keys.of(record.keySchema()),
                 !snapshot.isEmpty() && !snapshot.startsWith("last"),
                 columns,
-                !snapshot.isEmpty() ? 0 : columns.equals(note.columns()) ? note.columnsSince() : at.lsn(),
-                record.headers().lastWithName("__debezium.oldkey") == null ? lastMove : at,
+                !snapshot.isEmpty() ? 0 : columns.equals(note.columns()) ? note.columnsSince() : lsn,
+                "c".equals(op) ? note.inserts().with(transaction, lsn, keyHash) : note.inserts(),
                 "d".equals(op));
     }
 
@@ -218,15 +218,12 @@ final class Debezium {
         }
     }
 
-    /** With a deferrable key, one row can take a key before another has left it. That one's delete would then remove the first. */
-    private static void refuseShiftedKey(SinkRecord record, @Nullable Object op, Position lastMove) {
-        if ("d".equals(op) && lastMove.lsn() > 0 && positionOf(record).lsn() > lastMove.lsn()) {
-            throw stop(
-                    record,
-                    "its transaction has changed a key and now deletes one, which two rows may have shared. If the"
-                            + " source table's key is DEFERRABLE, make it NOT DEFERRABLE. " + COPY_AGAIN
-                            + ". Otherwise, " + acceptKeys(record));
-        }
+    private static BrokenRun sharedKey(SinkRecord record) {
+        return stop(
+                record,
+                "its transaction deletes a key that it may have inserted, which two rows may then have shared. If the"
+                        + " source table's key is DEFERRABLE, make it NOT DEFERRABLE. " + COPY_AGAIN + ". Otherwise, "
+                        + acceptKeys(record));
     }
 
     private static String acceptKeys(SinkRecord record) {
@@ -246,12 +243,6 @@ final class Debezium {
                             + SinkSettings.ACCEPT_COLUMN_CHANGES + " instead");
         }
         return columns;
-    }
-
-    private static Position positionOf(SinkRecord record) {
-        return new Position(
-                inSource(record, "txId") instanceof Long id ? id : 0,
-                inSource(record, "lsn") instanceof Long lsn ? lsn : 0);
     }
 
     private static @Nullable Object inSource(SinkRecord record, String name) {

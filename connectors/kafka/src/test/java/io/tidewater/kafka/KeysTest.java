@@ -26,6 +26,7 @@ class KeysTest extends SinkScenarios {
     private String keyField = "{'field': 'id', 'type': 'int32'}";
     private String otherFields = NAME;
     private int transaction = 1;
+    private boolean commitsEach = true;
     private int lsn = 1;
 
     @Test
@@ -150,18 +151,32 @@ class KeysTest extends SinkScenarios {
     }
 
     @Test
-    void aDeleteAfterAChangeOfKeyStopsTheTaskOnlyInTheSameTransaction() {
+    void aDeleteOfAKeyThatItsTransactionHasInsertedStopsTheTask() {
         event("c", 1, "'name': 'a'");
-        event("c", 3, "'name': 'b'");
-        changeKey(1, 2, "a");
-        lsn--;
-        changeKey(1, 2, "a");
-        transaction++;
-        changeKey(2, 3, "a");
+        event("c", 2, "'name': 'b'");
+        commitsEach = false;
+        for (int copy = 0; copy < 2; copy++) {
+            lsn = 10;
+            event("c", 3, "'name': 'c'");
+            event("d", 1, "");
+            event("c", 1, "'name': 'd'");
+        }
+        event("d", 2, "");
         worker(DEBEZIUM).catchUp().kill();
-        changeKey(3, 4, "b");
+        event("d", 3, "");
         assertStops("DEFERRABLE");
-        assertThat(rows()).containsExactly("3 a");
+        assertThat(rows()).containsExactly("1 d", "3 c");
+    }
+
+    @Test
+    void afterMoreInsertsThanTheSinkRemembersAnyDeleteOfTheirTransactionStopsTheTask() {
+        commitsEach = false;
+        for (int id = 0; id <= Inserts.MOST + 1; id++) {
+            event("c", id, "'name': 'a'");
+        }
+        event("d", Inserts.MOST + 1, "");
+        assertStops("DEFERRABLE");
+        assertThat(rows()).hasSize(Inserts.MOST + 2);
     }
 
     @ParameterizedTest
@@ -418,14 +433,6 @@ class KeysTest extends SinkScenarios {
         topic.write(new SchemaAndValue(Schema.OPTIONAL_STRING_SCHEMA, key), null, value, null);
     }
 
-    private void changeKey(int from, int to, String name) {
-        event("d", from, "");
-        tombstone(from);
-        lsn--;
-        event("c", to, "'name': '" + name + "'");
-        topic.records.get(topic.end - 1).headers().addString("__debezium.oldkey", "{}");
-    }
-
     private void tombstone(int id) {
         write("'id': " + id, null);
     }
@@ -442,6 +449,7 @@ class KeysTest extends SinkScenarios {
         String event = "'op': '%s', 'source': {'snapshot': '%s', 'txId': %d, 'lsn': %d}, 'before': %s, 'after': %s"
                 .formatted(op, snapshot, transaction, lsn++, before, after);
         write("'id': " + id, event);
+        transaction += commitsEach ? 1 : 0;
     }
 
     private void write(String key, String event) {
