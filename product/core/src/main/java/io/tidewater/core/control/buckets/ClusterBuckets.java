@@ -18,12 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -85,8 +86,11 @@ public final class ClusterBuckets {
 
     private Checks beginChecks(int leader, Identity identity) {
         var stripes = new ArrayList<Bucket>();
+        CompletableFuture<Optional<CopiedBucket.Reading>> leaders = given.size() == 1
+                ? Futures.completed(Optional.empty())
+                : unlessDown(() -> numbered(leader).read());
         for (int i = 0; i < given.size(); i++) {
-            stripes.add(i == leader ? given.get(i).bucket() : follower(i, leader, identity, stripes));
+            stripes.add(i == leader ? given.get(i).bucket() : follower(i, leader, leaders, identity, stripes));
         }
         return new Checks(
                 List.copyOf(stripes),
@@ -126,26 +130,41 @@ public final class ClusterBuckets {
         return identity;
     }
 
-    private GuardedBucket follower(int number, int leader, Identity identity, List<Bucket> stripes) {
+    /** @param leaders the leader's heartbeats, which every bucket's first check shares. A later check reads its own */
+    private GuardedBucket follower(
+            int number,
+            int leader,
+            CompletableFuture<Optional<CopiedBucket.Reading>> leaders,
+            Identity identity,
+            List<Bucket> stripes) {
         BlockingBucket bucket = given.get(number);
+        // A bucket before the leader is down, so even its first check comes later.
+        var isFirstCheck = new AtomicBoolean(number > leader);
         return new GuardedBucket(bucket.bucket(), () -> {
+            boolean shares = isFirstCheck.getAndSet(false);
             requireOurs(bucket, placeOf(number), Optional.of(identity));
             if (number == 0) {
                 // It throws if a first bucket that has come back lacks its cluster's object, or has another.
                 findIdentity(Optional.of(findCluster().orElseThrow(() -> bucket.unfit("holds no cluster"))));
             }
-            OptionalInt witness = IntStream.concat(
-                            IntStream.of(leader),
-                            IntStream.range(0, given.size())
-                                    .filter(i -> stripes.get(i) instanceof GuardedBucket other && other.hasPassed()))
-                    .filter(this::isReadable)
-                    .findFirst();
-            witness.ifPresent(other -> CopiedBucket.ruleOut(numbered(other), numbered(number)));
+            Optional<CopiedBucket.Reading> witness =
+                    Futures.await(leaders).filter(_ -> shares).or(() -> readWitness(leader, stripes));
+            witness.ifPresent(other -> CopiedBucket.ruleOut(other, numbered(number)));
             enlist(bucket, placeOf(number), identity);
             if (witness.isEmpty()) {
                 compareLater(leader, number, (GuardedBucket) stripes.get(number));
             }
         });
+    }
+
+    private Optional<CopiedBucket.Reading> readWitness(int leader, List<Bucket> stripes) {
+        return IntStream.concat(
+                        IntStream.of(leader),
+                        IntStream.range(0, given.size())
+                                .filter(i -> stripes.get(i) instanceof GuardedBucket other && other.hasPassed()))
+                .filter(this::isReadable)
+                .mapToObj(other -> numbered(other).read())
+                .findFirst();
     }
 
     /** With no other bucket to compare it with, one is taken on its own marks, as it would be by a node that started now. */
@@ -159,10 +178,13 @@ public final class ClusterBuckets {
 
     /** A bucket that refuses is no better a witness than one that is down. */
     private boolean isReadable(int number) {
-        return Futures.await(
-                CompletableFuture.supplyAsync(() -> Identity.in(given.get(number)), Thread::startVirtualThread)
-                        .handle((_, failure) -> failure == null)
-                        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+        return Futures.await(unlessDown(() -> Identity.in(given.get(number)))).isPresent();
+    }
+
+    private static <T> CompletableFuture<Optional<T>> unlessDown(Supplier<T> read) {
+        return CompletableFuture.supplyAsync(() -> Optional.of(read.get()), Thread::startVirtualThread)
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private CopiedBucket.Numbered numbered(int number) {

@@ -12,9 +12,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,14 @@ final class CopiedBucket {
                     .toList();
         }
 
+        Reading read() {
+            var pulses = new TreeMap<String, Pulse>();
+            addresses().stream()
+                    .gather(Gatherers.mapConcurrent(AT_ONCE, address -> Map.entry(address, pulseOf(address))))
+                    .forEach(read -> read.getValue().ifPresent(pulse -> pulses.put(read.getKey(), pulse)));
+            return new Reading(this, pulses);
+        }
+
         boolean showsTheEndOf(Pulse pulse) {
             var note = Pattern.compile(Pattern.quote(Keys.endedRunsIn(number)) + "\\d+-(?:(\\d{1,18})-)?"
                     + Pattern.quote(pulse.status().run()));
@@ -67,12 +77,19 @@ final class CopiedBucket {
         }
     }
 
+    /** A bucket's heartbeats, by their nodes' addresses. One reading serves for comparisons with many buckets. */
+    record Reading(Numbered bucket, Map<String, Pulse> pulses) {}
+
     record Status(String run, long beat) {}
 
     /** What matters here of a heartbeat. */
     record Pulse(Status status, HeartbeatCopies reach) {
         long beatTakenBy(Numbered other) {
             return other.number() >= reach.beats().size() ? 0 : reach.beats().get(other.number());
+        }
+
+        boolean isBorneOutBy(@Nullable Pulse held, Numbered other) {
+            return held != null && isOfRun(held) && held.status.beat() >= beatTakenBy(other);
         }
 
         boolean follows(@Nullable Pulse earlier) {
@@ -87,11 +104,9 @@ final class CopiedBucket {
     private CopiedBucket() {}
 
     /** Throws if it is so. Takes a few seconds only if the two disagree about a node. */
-    static void ruleOut(Numbered one, Numbered other) {
-        List.of(List.of(one, other), List.of(other, one)).stream()
-                .<Runnable>mapMulti((pair, checks) -> pair.getFirst()
-                        .addresses()
-                        .forEach(address -> checks.accept(() -> compare(address, pair.getFirst(), pair.getLast()))))
+    static void ruleOut(Reading one, Numbered bucket) {
+        Reading other = bucket.read();
+        Stream.concat(doubts(one, other), doubts(other, one))
                 .gather(Gatherers.mapConcurrent(AT_ONCE, check -> {
                     check.run();
                     return true;
@@ -99,11 +114,18 @@ final class CopiedBucket {
                 .forEach(_ -> {});
     }
 
+    /** The readings are of different moments, so a beat that one lacks is only a reason to look again. */
+    private static Stream<Runnable> doubts(Reading witness, Reading doubted) {
+        return witness.pulses().entrySet().stream()
+                .filter(said -> !said.getValue().isBorneOutBy(doubted.pulses().get(said.getKey()), doubted.bucket()))
+                .map(said -> () -> compare(said.getKey(), witness.bucket(), doubted.bucket()));
+    }
+
     /** Asks until both answer, and gives the refusal if it is so. */
     static Optional<TidewaterException> awaitVerdict(Numbered one, Numbered other) {
         while (true) {
             try {
-                ruleOut(one, other);
+                ruleOut(one.read(), other);
                 return Optional.empty();
             } catch (TidewaterException failure) {
                 if (failure.code() != ErrorCode.UNAVAILABLE) {
@@ -123,15 +145,12 @@ final class CopiedBucket {
         Numbered other = doubted.getsEveryBeat() ? known : doubted;
         var before = new HashMap<String, Pulse>();
         for (long look = 0; look <= patience.dividedBy(LOOK_INTERVAL); look++) {
-            List<Optional<Pulse>> beating = watched.addresses().stream()
-                    .gather(Gatherers.mapConcurrent(AT_ONCE, address -> Map.entry(address, watched.pulseOf(address))))
-                    .map(read -> read.getValue()
-                            .filter(pulse ->
-                                    pulse.follows(before.put(read.getKey(), pulse)) || !watched.getsEveryBeat())
-                            .flatMap(pulse -> other.pulseOf(read.getKey()).filter(pulse::isOfRun)))
-                    .toList();
-            if (beating.stream().anyMatch(Optional::isPresent)) {
-                return true;
+            for (Map.Entry<String, Pulse> read : watched.read().pulses().entrySet()) {
+                Pulse pulse = read.getValue();
+                boolean beats = pulse.follows(before.put(read.getKey(), pulse)) || !watched.getsEveryBeat();
+                if (beats && other.pulseOf(read.getKey()).filter(pulse::isOfRun).isPresent()) {
+                    return true;
+                }
             }
             pause(LOOK_INTERVAL);
         }
@@ -145,9 +164,7 @@ final class CopiedBucket {
             return;
         }
         Optional<Pulse> held = doubted.pulseOf(address);
-        if (held.filter(pulse -> pulse.isOfRun(said) && pulse.status().beat() >= said.beatTakenBy(doubted))
-                        .isPresent()
-                || witness.showsTheEndOf(said)) {
+        if (said.isBorneOutBy(held.orElse(null), doubted) || witness.showsTheEndOf(said)) {
             return;
         }
         boolean running = false;

@@ -12,11 +12,15 @@ import io.tidewater.store.MemoryBucket;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -148,6 +152,38 @@ class CopiedBucketTest {
     void allOfEitherAreTaken() {
         assertThat(open(List.of(running(0), running(1), running(2))).buckets().clusterId())
                 .isEqualTo(open(backups).buckets().clusterId());
+    }
+
+    @Test
+    void aStartReadsEachHeartbeatOfEachBucketOnce() {
+        List<MemoryBucket> many = IntStream.range(0, 8)
+                .mapToObj(number -> new MemoryBucket("s3://many-" + number))
+                .toList();
+        open(many);
+        var reach = new HeartbeatCopies(Collections.nCopies(many.size(), 1L), 100);
+        byte[] bytes = Envelope.HEARTBEAT.write(new CopiedBucket.Pulse(new CopiedBucket.Status("run", 2), reach));
+        var keys = new ArrayList<String>();
+        for (int number = 0; number < many.size(); number++) {
+            for (String node : List.of("a", "b", "c")) {
+                keys.add(Keys.heartbeat(Keys.heartbeatsIn(number), node));
+                many.get(number).put(keys.getLast(), bytes);
+            }
+        }
+        var read = new ConcurrentLinkedQueue<Object>();
+
+        open(many.stream().map(bucket -> notingReads(bucket, read)).toList());
+
+        assertThat(read).filteredOn(keys::contains).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    private static Bucket notingReads(Bucket real, Collection<Object> keys) {
+        return (Bucket) Proxy.newProxyInstance(
+                Bucket.class.getClassLoader(), new Class<?>[] {Bucket.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("get")) {
+                        keys.add(arguments[0]);
+                    }
+                    return method.invoke(real, arguments);
+                });
     }
 
     @Test
