@@ -291,6 +291,11 @@ public final class Node {
         return pools.catchUp().isOn();
     }
 
+    /** Whether the node had its share of the shards when it last gave the cluster's status. Any thread may ask, once it has started. */
+    public boolean hadItsShare() {
+        return controller().hadItsShare();
+    }
+
     public boolean hasMetPeers() {
         return membership.partition().hasMetPeers();
     }

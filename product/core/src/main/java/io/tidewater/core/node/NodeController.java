@@ -34,6 +34,7 @@ import io.tidewater.protocol.routing.Transport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,6 +79,7 @@ final class NodeController implements Claims.Listener {
     private long beat;
     private long reviewDueNanos;
     private long uncrowdedNanos;
+    private volatile boolean hadItsShare;
     private boolean draining;
     private boolean surveyIsStale;
     private boolean reviewQueued;
@@ -238,19 +240,24 @@ final class NodeController implements Claims.Listener {
 
     Reply.Status clusterStatus() {
         resurvey();
-        boolean settled = membership.peers().isComplete()
-                && routingTable.allServed()
-                && placementOf(view).isSettled();
+        Optional<Placement> placement = membership.peers().isComplete() && routingTable.allServed()
+                ? Optional.of(placementOf(view))
+                : Optional.empty();
+        hadItsShare = placement.filter(next -> next.hasItsShare(mine.address())).isPresent();
         return new Reply.Status(
                 view.live(),
                 view.silent(),
                 routingTable.routes().routes(),
-                settled,
+                placement.filter(Placement::isSettled).isPresent(),
                 view.placer().map(NodeStatus::address).orElse(null),
                 view.live().stream()
                         .filter(this::isDrained)
                         .map(NodeStatus::address)
                         .toList());
+    }
+
+    boolean hadItsShare() {
+        return hadItsShare;
     }
 
     CompletableFuture<?> prepare(String shard) {

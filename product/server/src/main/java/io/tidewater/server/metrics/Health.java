@@ -20,6 +20,7 @@ public final class Health {
 
     private final String address;
     private final BooleanSupplier hasMetPeers;
+    private final BooleanSupplier hadItsShare;
     private final BooleanSupplier catchingUp;
     private final LongSupplier nanoTime;
     private final long shareDueNanos;
@@ -32,11 +33,13 @@ public final class Health {
     public Health(
             String address,
             BooleanSupplier hasMetPeers,
+            BooleanSupplier hadItsShare,
             BooleanSupplier catchingUp,
             boolean newcomer,
             LongSupplier nanoTime) {
         this.address = address;
         this.hasMetPeers = hasMetPeers;
+        this.hadItsShare = hadItsShare;
         this.catchingUp = catchingUp;
         this.nanoTime = nanoTime;
         this.shareDueNanos = nanoTime.getAsLong() + LONGEST_WAIT_FOR_SHARE.toNanos();
@@ -61,7 +64,7 @@ public final class Health {
         if (!sawAllServed) {
             return Optional.of("some shards are not served yet");
         }
-        if ((status.settled() && !catchingUp.getAsBoolean()) || nanoTime.getAsLong() - shareDueNanos >= 0) {
+        if ((hadItsShare.getAsBoolean() && !catchingUp.getAsBoolean()) || nanoTime.getAsLong() - shareDueNanos >= 0) {
             carriesItsShare = true;
         }
         return carriesItsShare ? Optional.empty() : Optional.of("the node is still taking its share of the shards");

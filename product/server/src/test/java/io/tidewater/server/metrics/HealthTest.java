@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
+    private boolean hadItsShare;
     private boolean catchingUp;
     private long nanos;
 
@@ -41,10 +42,12 @@ class HealthTest {
     }
 
     private Health health(boolean newcomer) {
-        return new Health("a", () -> true, () -> catchingUp, newcomer, () -> nanos);
+        return new Health("a", () -> true, () -> hadItsShare, () -> catchingUp, newcomer, () -> nanos);
     }
 
-    private static Reply.Status allServed(boolean settled) {
+    /** The cluster as a whole is never settled. */
+    private Reply.Status allServed(boolean withItsShare) {
+        hadItsShare = withItsShare;
         var shards = List.of(new NodeStatus.ShardStatus("000", 1, true, 1, 0, 1, 0, 0, 0, 0, null));
         var pool = new NodeStatus.PoolStatus(1, 0, 0, 0, 0, 0);
         var other = new NodeStatus(
@@ -65,6 +68,6 @@ class HealthTest {
                 null,
                 null);
         return new Reply.Status(
-                List.of(other), List.of(), List.of(ShardId.root(0, 1).routeTo("b")), settled, "b", List.of());
+                List.of(other), List.of(), List.of(ShardId.root(0, 1).routeTo("b")), false, "b", List.of());
     }
 }

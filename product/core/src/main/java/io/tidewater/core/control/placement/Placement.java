@@ -227,6 +227,24 @@ public final class Placement {
                         == view.live().size();
     }
 
+    /**
+     * Whether a node that has joined has been given its shards, and the nodes that are fit for more could do without one of them. A large
+     * cluster is seldom settled, since some node is usually drained or cooling down.
+     */
+    public boolean hasItsShare(String address) {
+        Seat own = seats.get(address);
+        List<NodeStatus> others = seats.values().stream()
+                .filter(seat -> seat.open && !seat.node.address().equals(address))
+                .map(seat -> seat.node)
+                .toList();
+        return isSettled()
+                || (own != null
+                        && own.open
+                        && !own.busy
+                        && own.level() >= FAIR_SHARE - BAND
+                        && ClusterView.suffice(others, view.live().size(), allLoad));
+    }
+
     /** A shard that nobody holds keeps its place, which tells its standby to take it. */
     ClusterMap toMap(NodeStatus placer) {
         var places = new ArrayList<ClusterMap.Assignment>();

@@ -71,6 +71,31 @@ class PlacementTest {
     }
 
     @Test
+    void aNewcomerHasItsShareOnlyAfterItsLastShardThoughAnotherNodeIsCoolingDown() {
+        growTo(30);
+        failedLately.add("n7");
+        owned.put("new", new ArrayList<>());
+        assertThat(placement(false).hasItsShare("new")).isFalse();
+
+        owned.get("new").add(owned.get("n1").removeFirst());
+        assertThat(placement(false).hasItsShare("new")).isFalse();
+
+        settle(false);
+        assertThat(placement(false).isSettled()).isFalse();
+        assertThat(placement(false).hasItsShare("new")).isTrue();
+    }
+
+    @Test
+    void ofThreeNodesTheNextMayNotStopWhileTheThirdIsCoolingDown() {
+        growTo(3);
+        assertThat(placement(false).hasItsShare("n0")).isTrue();
+
+        failedLately.add("n2");
+
+        assertThat(placement(false).hasItsShare("n0")).isFalse();
+    }
+
+    @Test
     void noShardSplitsToEvenOutANodeThatHasJustGone() {
         growTo(12);
         int shards = known.shards().size();
