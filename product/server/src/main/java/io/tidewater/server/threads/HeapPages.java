@@ -8,6 +8,8 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,10 @@ public final class HeapPages {
     /** One huge page. No other thread can map memory during a call, which takes milliseconds on a virtual machine. */
     private static final long STEP_BYTES = 2 << 20;
 
+    interface Step {
+        void touch(long at, long bytes) throws Throwable;
+    }
+
     private HeapPages() {}
 
     /** Blocks for seconds. Off Linux it does nothing. */
@@ -44,16 +50,24 @@ public final class HeapPages {
                 if (mapping.matches()) {
                     long from = Long.parseUnsignedLong(mapping.group(1), 16);
                     long to = Long.parseUnsignedLong(mapping.group(2), 16);
-                    for (long at = from; to - from >= LEAST_BYTES && at < to; at += STEP_BYTES) {
-                        long began = System.nanoTime();
-                        var _ = (int) advise.invokeExact(at, Math.min(STEP_BYTES, to - at), MADV_POPULATE_WRITE);
-                        // Without a pause, a thread whose malloc is growing would get through one call for each step.
-                        LockSupport.parkNanos(System.nanoTime() - began);
+                    if (to - from >= LEAST_BYTES) {
+                        inSteps(from, to, (at, bytes) -> {
+                            var _ = (int) advise.invokeExact(at, bytes, MADV_POPULATE_WRITE);
+                        }, System::nanoTime, LockSupport::parkNanos);
                     }
                 }
             }
         } catch (Throwable e) {
             LoggerFactory.getLogger(HeapPages.class).warn("Cannot touch the heap ahead of its use: {}", e.toString());
+        }
+    }
+
+    /** Without a pause after each step, a thread whose malloc is growing would get through one call for each. */
+    static void inSteps(long from, long to, Step step, LongSupplier nanoTime, LongConsumer pause) throws Throwable {
+        for (long at = from; at < to; at += STEP_BYTES) {
+            long began = nanoTime.getAsLong();
+            step.touch(at, Math.min(STEP_BYTES, to - at));
+            pause.accept(nanoTime.getAsLong() - began);
         }
     }
 }
