@@ -1,6 +1,7 @@
 """On default settings, while the rewrite after a change of columns cannot end, each reader gets right rows or an error."""
 
 import re
+import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,7 +24,7 @@ from tidewater import Client
 
 from conftest import running
 from frail import FrailCluster, StoreRequest, behave
-from harness import SPARK_ENV, iceberg_jars
+from harness import PATIENCE_S, SPARK_ENV, iceberg_jars
 from known import known, the_fault
 
 
@@ -63,6 +64,14 @@ def change_and_stall(cluster: FrailCluster, tw: Client, table: str, change: Call
     change()
 
 
+def status_beside_refused_rewrite(cluster: FrailCluster, table: str, *subject: str) -> str:
+    """After 30 s of refusals, which a slow machine takes, the verdict is rightly unhealthy. Nothing else may make it so."""
+    command = cluster.spawn("status", *subject, stdout=subprocess.PIPE, text=True)
+    text, _ = command.communicate(timeout=PATIENCE_S)
+    assert command.returncode == (1 if f"maintaining {table} has made no progress" in text else 0), text
+    return text
+
+
 def in_catalog(table: str, where: str, **settings: str) -> int:
     return RestCatalog("tw", **pyiceberg_settings(), **settings).load_table(table).scan(where).to_arrow().num_rows
 
@@ -87,8 +96,9 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
             )
             assert [frame.where(where).count() for frame in frames] == [count] * 3
         assert [type(load.exception()) for load in loads] == [ServiceUnavailableError] * 2
-    for status in (cluster.run("status"), cluster.run("status", table)):
-        assert re.search(rf"readers of {table} have waited (under a|\d+) minute", status.stdout.decode())
+    for subject in ([], [table]):
+        status = status_beside_refused_rewrite(cluster, table, *subject)
+        assert re.search(rf"readers of {table} have waited (under a|\d+) minute", status)
     with pytest.raises(ServiceUnavailableError, match="Checkpoint again"):
         read_with_pyiceberg.pinned(receipt)
     with pytest.raises(ValueError, match="checkpoint-again"):
@@ -99,7 +109,7 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
 
     cluster.proxy.mischief = behave
     assert read_with_polars.pinned(readable_checkpoint(tw, table)).filter(pl.col("x") > 0.1).collect().height == 1
-    assert "have waited" not in cluster.run("status").stdout.decode()
+    assert "have waited" not in status_beside_refused_rewrite(cluster, table)
     assert {where: in_catalog(table, where) for where in counts} == counts
     with pytest.raises(ServiceUnavailableError):
         read_with_pyiceberg.pinned(receipt)
