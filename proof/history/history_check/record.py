@@ -2,12 +2,13 @@
 
 import gzip
 import json
+import queue
 import re
 import threading
 import time
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 Json = dict[str, Any]
 
@@ -48,12 +49,16 @@ class Event:
 
 
 class Recorder:
-    """Appends events from any thread."""
+    """Appends events from any thread. It compresses them on its own, since a caller's wait for that would pass for the cluster's."""
 
     def __init__(self, path: Path, origin: float | None = None) -> None:
         self.path = path
         self.origin = origin or time.monotonic()
-        self._file = gzip.open(path, "wt", compresslevel=3)  # noqa: SIM115 - it lives until close()
+        file = gzip.open(path, "wt", compresslevel=3)  # noqa: SIM115 - it lives until close()
+        self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._failure: OSError | None = None
+        self._writer = threading.Thread(target=self._write_lines, args=(file,), daemon=True)
+        self._writer.start()
         self._lock = threading.Lock()
         self._open: dict[int, Event] = {}
 
@@ -71,8 +76,7 @@ class Recorder:
         line = _line(replace(event, done=self.now(), reply=reply))
         with self._lock:
             self._open.pop(id(event), None)
-            if not self._file.closed:
-                self._file.write(line)
+            self._lines.put(line)
 
     def add(self, kind: str, sent: float, request: Json, reply: Json, node: str = "") -> None:
         self.finish(Event(kind, sent, 0, request, {}, node), reply)
@@ -82,8 +86,8 @@ class Recorder:
 
     def absorb(self, other: Path) -> None:
         """Moves in the events of a closed record that has the same origin."""
-        with gzip.open(other, "rt") as lines, self._lock:
-            self._file.writelines(lines)
+        with gzip.open(other, "rt") as lines:
+            self._lines.put(lines.read())
         other.unlink()
 
     def add_span(self, kind: str, began: float, ended: float, request: Json) -> None:
@@ -92,17 +96,24 @@ class Recorder:
         self.write(Event(kind, began + shift, ended + shift, request))
 
     def write(self, event: Event) -> None:
-        with self._lock:
-            if not self._file.closed:
-                self._file.write(_line(event))
+        self._lines.put(_line(event))
 
     def close(self) -> None:
         unanswered = {"result": NO_REPLY, "message": "still open at the end"}
         with self._lock:
-            self._file.writelines(
-                _line(replace(each, done=self.now(), reply=unanswered)) for each in self._open.values()
-            )
-            self._file.close()
+            for each in self._open.values():
+                self.write(replace(each, done=self.now(), reply=unanswered))
+            self._lines.put(None)
+        self._writer.join()
+        if self._failure:
+            raise self._failure
+
+    def _write_lines(self, file: TextIO) -> None:
+        try:
+            with file:
+                file.writelines(iter(self._lines.get, None))
+        except OSError as failure:
+            self._failure = failure
 
 
 def _line(event: Event) -> str:
