@@ -48,6 +48,7 @@ public final class Machine {
     private Duration clockError = Duration.ZERO;
     private int newestLevel;
     private int crawls;
+    private boolean expectsItsShards;
     private String refusal = "";
     private Host host;
     private Node node;
@@ -134,6 +135,11 @@ public final class Machine {
         newestLevel = level;
     }
 
+    /** From its next start it reads its former shards' logs while it joins, as a server does unless others serve a busy cluster. */
+    public void expectItsShards() {
+        expectsItsShards = true;
+    }
+
     /** Starts the process, unless it is running. */
     public void start() {
         if (host.dead()) {
@@ -179,7 +185,7 @@ public final class Machine {
         launched.watchProcessors(process::processorTime);
         launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
-        process.execute(() -> launched.start().thenRun(port::serve).exceptionally(why -> {
+        process.execute(() -> launched.start(expectsItsShards).thenRun(port::serve).exceptionally(why -> {
             refusal = String.valueOf(why.getMessage());
             kill();
             world.after(Duration.ofSeconds(1), this::start);

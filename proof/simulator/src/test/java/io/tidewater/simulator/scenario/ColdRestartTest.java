@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
@@ -41,6 +42,25 @@ class ColdRestartTest {
             story.peersOf(absent).forEach(Machine::start);
             story.pass(5);
             assertThat(owners(story)).doesNotContain(absent);
+        }
+    }
+
+    @Test
+    void aNodeReadsItsLogsWhileItIsStillJoining() {
+        try (var story = new Story(Settings.builder().shards(12), 32)) {
+            story.write(5);
+            story.pass(5);
+            Machine owner = story.owner();
+            story.cluster.machines().forEach(Machine::kill);
+            var joining = story.hold(request -> request.puts() && Keys.isHeartbeat(request.key()));
+            var replaying = story.hold(Story.reading(Keys.logOf(story.state().shard())));
+
+            owner.expectItsShards();
+            owner.start();
+            story.pass(1);
+
+            assertThat(joining.hits()).isPositive();
+            assertThat(replaying.hits()).isPositive();
         }
     }
 

@@ -13,14 +13,18 @@ class KnownStarvationTest {
     @Test
     @ExpectedToFail(value = "Nearly full nodes take long to serve again", withExceptions = MultipleFailuresError.class)
     void busyNodesThatAllRestartSoonTakeAppendsAgain() {
-        var rig = new Rig(Collections.nCopies(4, 0.25), Rig.SEED);
+        // About half of the seeds meet the limit.
+        for (long seed = Rig.SEED; seed < Rig.SEED + 12; seed++) {
+            var rig = new Rig(Collections.nCopies(4, 0.25), seed);
 
-        Figures figures = rig.run(() -> {
-            rig.cluster.machines().forEach(Machine::kill);
-            rig.cluster.machines().forEach(Machine::start);
-        });
+            Figures figures = rig.run(() -> {
+                rig.cluster.machines().forEach(Machine::kill);
+                rig.cluster.machines().forEach(Machine::expectItsShards);
+                rig.cluster.machines().forEach(Machine::start);
+            });
 
-        assertSoftly(fault -> fault.assertThat(figures.appendP99(OTHERS)).isLessThanOrEqualTo(5));
+            assertSoftly(fault -> fault.assertThat(figures.appendP99(OTHERS)).isLessThanOrEqualTo(5));
+        }
     }
 
     @Test
