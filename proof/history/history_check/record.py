@@ -49,7 +49,7 @@ class Event:
 
 
 class Recorder:
-    """Appends events from any thread. It compresses them on its own, since a caller's wait for that would pass for the cluster's."""
+    """Appends events from any thread. Its own thread compresses them, or a wait for that would count as a call's."""
 
     def __init__(self, path: Path, origin: float | None = None) -> None:
         self.path = path

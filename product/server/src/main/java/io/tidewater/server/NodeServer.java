@@ -297,7 +297,13 @@ public final class NodeServer implements AutoCloseable {
                         storage.readers().keys())
                 .endpoints());
         endpoints.addAll(new MonitoringApi(
-                        new Health(address, node::hasMetPeers, node::hadItsShare, node::isCatchingUp, newcomer, System::nanoTime),
+                        new Health(
+                                address,
+                                node::hasMetPeers,
+                                node::hadItsShare,
+                                node::isCatchingUp,
+                                newcomer,
+                                System::nanoTime),
                         gateway::status,
                         metrics,
                         new TableMetrics(node),

@@ -51,9 +51,14 @@ public final class HeapPages {
                     long from = Long.parseUnsignedLong(mapping.group(1), 16);
                     long to = Long.parseUnsignedLong(mapping.group(2), 16);
                     if (to - from >= LEAST_BYTES) {
-                        inSteps(from, to, (at, bytes) -> {
-                            var _ = (int) advise.invokeExact(at, bytes, MADV_POPULATE_WRITE);
-                        }, System::nanoTime, LockSupport::parkNanos);
+                        inSteps(
+                                from,
+                                to,
+                                (at, bytes) -> {
+                                    var _ = (int) advise.invokeExact(at, bytes, MADV_POPULATE_WRITE);
+                                },
+                                System::nanoTime,
+                                LockSupport::parkNanos);
                     }
                 }
             }

@@ -185,12 +185,14 @@ public final class Machine {
         launched.watchProcessors(process::processorTime);
         launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
-        process.execute(() -> launched.start(expectsItsShards).thenRun(port::serve).exceptionally(why -> {
-            refusal = String.valueOf(why.getMessage());
-            kill();
-            world.after(Duration.ofSeconds(1), this::start);
-            return null;
-        }));
+        process.execute(() -> launched.start(expectsItsShards)
+                .thenRun(port::serve)
+                .exceptionally(why -> {
+                    refusal = String.valueOf(why.getMessage());
+                    kill();
+                    world.after(Duration.ofSeconds(1), this::start);
+                    return null;
+                }));
         return launched;
     }
 

@@ -30,7 +30,8 @@ class ManyBucketsTest {
         world.runFor(Duration.ofSeconds(130));
 
         var probes = store.delay(
-                Story.sentBy(node).and(request -> request.puts() && request.key().startsWith(Striping.PROBES)),
+                Story.sentBy(node)
+                        .and(request -> request.puts() && request.key().startsWith(Striping.PROBES)),
                 Duration.ZERO);
         world.runFor(settings.failureTimeout().multipliedBy(ROUNDS));
 

@@ -26,7 +26,8 @@ class PreparedReplayTest {
         var reads = Story.sentBy(successor)
                 .and(Story.reading(Keys.logOf(story.state().shard())));
         var slow = story.hold(reads);
-        var ready = story.ask(successor, new Call.PrepareShard(story.state().shard().name()));
+        var ready =
+                story.ask(successor, new Call.PrepareShard(story.state().shard().name()));
         story.untilHit(slow);
         for (int batch = 0; batch < 20; batch++) {
             story.await(writer.append(1));
