@@ -2,7 +2,9 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
@@ -46,6 +48,24 @@ class UndoneCallsTest {
         story.writeTo(1, 5);
         story.checkpoint();
         assertThat(story.rowsInBase()).isEqualTo(7);
+    }
+
+    /** Other rows get the same stamps, so a follower that went on from that position would skip them. */
+    @Test
+    void aPositionThatWasUndoneIsRefused() {
+        story.checkpoint();
+        long kept = manifestOf(0).position();
+        story.writeTo(0, 1);
+        var undone = story.await(story.client.checkpoint(ORDERS)).position();
+
+        loseAfter(0, kept);
+        story.writeTo(0, 5);
+        story.checkpoint();
+
+        var table = story.tablet(0).definition();
+        var base = story.tablet(0).home().base();
+        assertThatThrownBy(() -> base.sequenceOf(table, undone, base.position(table)))
+                .isInstanceOf(TidewaterException.class);
     }
 
     @Test
