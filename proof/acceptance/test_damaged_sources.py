@@ -1,6 +1,5 @@
 """An object that holds no rows, or a wrong clock, costs a backup or a restore nothing."""
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,8 +7,7 @@ import pytest
 
 from clocks import wrong_clock
 from frail import FrailCluster
-from harness import PATIENCE_S, wait_until
-from known import known, the_fault
+from harness import wait_until
 from repairs import NO_PACKS, TABLE, Writer, create, notes, stop_nodes
 from test_backup import NEW, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
 
@@ -110,29 +108,43 @@ def test_no_node_takes_a_backup_that_has_lost_its_reservation(frail: FrailCluste
     assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 1
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        "cluster",
-        "identity",
-        pytest.param("stripe", marks=known("N818: a damaged place cannot be told from another bucket's")),
-        pytest.param("buckets/1", marks=known("N818: only that object names the added bucket")),
-    ],
-)
+@pytest.mark.parametrize("key", ["cluster", "identity", "stripe"])
 def test_a_restore_does_without_a_damaged_object_that_describes_the_cluster(frail: FrailCluster, key: str) -> None:
     start_with_a_row(frail)
-    if key.startswith("buckets/"):
-        frail.run("bucket", "add", "s3://lake/added", "--yes")
     stop_nodes(frail)
 
     damage(frail, f"frail/{key}")
 
-    restore = frail.spawn("restore", "--from", CLUSTER, "--store", NEW, "--yes", stderr=subprocess.PIPE)
-    errors = restore.communicate(timeout=PATIENCE_S)[1]
-    with the_fault():
-        assert restore.returncode == 0, errors
+    frail.run("restore", "--from", CLUSTER, "--store", NEW)
     serve(frail, NEW)
     assert notes(frail) == ["row"]
+
+
+def test_an_added_bucket_stands_in_for_its_damaged_record_but_never_for_the_first(frail: FrailCluster) -> None:
+    added, tables = "s3://lake/added", list[str]()
+
+    def fill_another_table() -> list[str]:
+        tables.append(f"shop.t{len(tables)}")
+        client.create_table(tables[-1], {"note": "string"})
+        with client.stream(tables[-1], "job") as stream:
+            stream.append([{"note": "row"}])
+        client.checkpoint(tables[-1])
+        return [key for key in keys(frail, "added/objects/") if key.endswith(".parquet")]
+
+    del frail.urls[1]
+    frail.start_nodes()
+    frail.run("bucket", "add", added, "--yes")
+    with connect(frail) as client:
+        wait_until(fill_another_table, "rows in the added bucket")
+    stop_nodes(frail)
+
+    damage(frail, "frail/buckets/1")
+
+    assert "Give the added buckets too" in refusal(frail, "restore", "--from", CLUSTER, "--store", NEW, "--yes")
+    assert frail.json("restore", "--from", f"{CLUSTER},{added}", "--store", NEW)["rows"] == len(tables)
+    assert frail.json("verify", "--store", NEW)["sound"]
+    on_key(frail, "PUT", "added/stripe", b"garbled")
+    assert "garbled" in refusal(frail, "restore", "--from", added, "--store", "s3://lake/other", "--yes")
 
 
 def test_a_trusting_run_replaces_a_damaged_pack_that_it_must_cut(

@@ -95,7 +95,7 @@ public final class Sources {
                         new ShardStriping(file.childrenApart()),
                         url -> added.computeIfAbsent(url, opener)),
                 shop.loop());
-        Futures.await(AddedBucket.learnAll(store));
+        learnAddedBuckets(store, given);
         List<String> recorded = store.buckets().added();
         for (int number = count; number < Math.max(given.size(), store.buckets().known()); number++) {
             if (number >= given.size()) {
@@ -116,6 +116,27 @@ public final class Sources {
                 given.stream().map(bucket -> bucket.locationOf("")).toList(),
                 shop,
                 (shard, _) -> Futures.supplyAsync(() -> damage.read(shard), Thread::startVirtualThread));
+    }
+
+    /** A bucket that is given stands in for its damaged record. */
+    private static void learnAddedBuckets(ObjectStore store, List<Bucket> given) {
+        try {
+            Futures.await(AddedBucket.learnAll(store));
+        } catch (TidewaterException e) {
+            var first = new BlockingBucket(given.getFirst());
+            int number = store.buckets().known();
+            String key = AddedBucket.keyOf(number);
+            if (e.code() != ErrorCode.CORRUPT
+                    || first.get(key).filter(Envelope::isDamaged).isEmpty()) {
+                throw e;
+            }
+            if (number >= given.size()) {
+                throw first.unfit("has a damaged object, " + key + ", which named its bucket " + (number + 1)
+                        + ". Give the added buckets too, in their order, after the others");
+            }
+            store.buckets().add(number, given.get(number).locationOf(""));
+            learnAddedBuckets(store, given);
+        }
     }
 
     /** For an object that holds no rows, and that a restore can do without. */
@@ -144,7 +165,9 @@ public final class Sources {
         for (int i = 0; i < given.size(); i++) {
             var bucket = new BlockingBucket(given.get(i));
             boolean fits = i < count
-                    ? StoreProbe.isPlaced(bucket, StoreProbe.placeOf(i, count)) || count == 1
+                    ? (i == 0 && isFirstWithGarbledPlace(bucket))
+                            || StoreProbe.isPlaced(bucket, StoreProbe.placeOf(i, count))
+                            || count == 1
                     : bucket.get(StoreProbe.KEY)
                             .filter(bytes ->
                                     new String(bytes, StandardCharsets.UTF_8).startsWith(StoreProbe.placeBeside("")))
@@ -155,6 +178,18 @@ public final class Sources {
             }
         }
         return count;
+    }
+
+    /** The place has no checksum, so it counts as damaged if it is of no known form. No other bucket has {@link Keys#CLUSTER}. */
+    private static boolean isFirstWithGarbledPlace(BlockingBucket bucket) {
+        return bucket.get(StoreProbe.KEY)
+                        .map(bytes -> new String(bytes, StandardCharsets.UTF_8))
+                        .filter(place -> !PLACE.matcher(place).matches()
+                                && !place.startsWith(StoreProbe.placeBeside(""))
+                                && !place.startsWith(StoreProbe.RESERVED))
+                        .isPresent()
+                && ifSound(bucket.get(Keys.CLUSTER)).isPresent()
+                && identityIn(bucket).isPresent();
     }
 
     private static void requireOfOneCluster(List<Bucket> given) {
