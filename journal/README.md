@@ -304,6 +304,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One history run has cores of its own (K157, K159)](decisions/testing/a-quiet-history-run.md) How can CI judge waits while every core is busy?
 - [A shorter run of all the tests](decisions/testing/a-shorter-ci.md) Why did CI take 33 minutes, and what shortened it?
 - [A shorter manual](decisions/testing/a-shorter-manual.md) What does the manual leave out, and where did that go?
+- [A test for every known issue](decisions/testing/a-test-for-every-known-issue.md) What became of the known issues that no test showed?
 - [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
@@ -1039,7 +1040,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N815: A restore with a slow clock expired the staged parts](bugs/repair/n815-slow-clock-expires-restored-parts.md)
 - [N816: The lost entry of a failed run hid a whole backup](bugs/repair/n816-lost-entry-of-a-failed-run.md)
 - [N817: A restore stopped at a damaged `cluster` or `identity`](bugs/repair/n817-damaged-cluster-stops-a-restore.md)
-- [N818: A restore stops at a damaged `stripe` or `buckets/N` (open)](bugs/repair/n818-damaged-place-stops-a-restore.md)
+- [N818: A restore stopped at a damaged `stripe` or `buckets/N`](bugs/repair/n818-damaged-place-stops-a-restore.md)
 - [N819: After a killed backup of 0.3, runs exit with 1 (open)](bugs/repair/n819-killed-backup-of-the-last-release.md)
 - [N854: After `accept-loss`, a split shard cannot change owner while its parent's bucket is down (open)](bugs/repair/n854-a-repaired-child-waits-for-its-parents-bucket.md)
 - [N881: A node took a backup that had lost its `stripe`](bugs/repair/n881-node-takes-a-backup.md)
