@@ -14,10 +14,10 @@ Another 40 set-ups, at a sixth of the size, did not hang either.
 
 ## A last try, for 0.5
 
-Eight more set-ups of 30,000 tables and as many streams ran `--deployed`, with everything on four crowded cores. Each run ended within 150 s, with its checks passed.
+Eight more set-ups of 30,000 tables and as many streams ran `--deployed`, with about a tenth of the jobs and everything on four crowded cores. Each run ended within 150 s, with its checks passed.
 In the simulator, 20 clients created 30,000 tables at once and opened a stream on each. Four more seeds did so for 5,000 tables while a node was killed or frozen for good, at points from the first few tables to nearly the last. Every call ended, and none failed.
 
-That makes 30 set-ups at full size since the hang. It was seen once, before 0.4, and never in a user's program, so the manual no longer lists it. It is still unexplained.
+That makes 30 set-ups of that many tables since the hang. It was seen once, before 0.4, in a bench that could then hang by itself, so the manual no longer lists it. It is still unexplained.
 
 ## A hang at the end, which is explained
 

@@ -4,8 +4,8 @@
 
 ## The problem
 
-Each open bug should have a test that is expected to fail. Seventeen rows of the known issues had none, so nobody could tell a fault from a memory of one, or notice when it had gone.
-An independent model-run test went through thirteen of them. The others, on Debezium, erased rows, separate machines and a narrow store, have entries of their own.
+Each open bug should have a test that is expected to fail. Sixteen rows of the known issues had none, so nobody could tell a fault from a memory of one, or notice when it had gone.
+An independent model-run test went through twelve of them. The others, on Debezium, erased rows, separate machines and a narrow store, have entries of their own.
 
 ## What became of each
 
