@@ -12,4 +12,5 @@ that the lost run could have met, and both were mended before the last release. 
 
 The first is a fault of the check, and the second a stall. Neither loses a row. A third cause is not ruled out.
 
-**Nothing was changed for it now,** and it was not run again: it took separate machines that lose power. No test can be expected to fail for an unknown fault. A run that fails keeps its record, logs and bucket.
+**The first was later [reproduced on that build](../../decisions/testing/history-check-of-0.5-on-separate-machines.md#the-old-failure).** Its check failed all four records in which power went late, and each passed once the open requests were put back.
+A run that fails now keeps its record, logs and bucket.

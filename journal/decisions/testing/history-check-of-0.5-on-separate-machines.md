@@ -11,3 +11,72 @@ One machine cannot answer either, because a killed process keeps its page cache 
    If so, that commit with its own check fails again when power goes late in a run, and the same record passes once those requests are put back. Does it?
 
 The smallest cluster that answers is four machines for nodes, so that two can be cut from two, one for the store and one for the clients.
+
+## What the check lacked
+
+An independent model-run test, which wrote none of the code, listed the promises in the manual and compared them with [the check](../../../proof/history/README.md).
+
+| promise | was it judged? | planted fault, and what noticed it |
+| --- | --- | --- |
+| A keyed table's scans, receipts, changes and stock readers | yes | |
+| `get` of a keyed table sees every acknowledged write | **no,** only a receipt's `get` | A `get` reads only the base table: `GetsSeeEarlierWrites`, in 3 to 10 of 13 cases in each of three runs |
+| A catalog load has a waiting version made | yes | |
+| So does a `base_only` scan | **no** | The scan does not ask for it: `BaseScansShowEveryMerge`, in all 7 cases |
+| A job's commit reaches every output once | for scans, but **not** for the base table | |
+| An output is at most one commit behind, and has every commit before the job opens again | **no** | An opening does not wait, and one output is finished 6 s late: `OutputsKeepInStep`, in 7 of 52 cases |
+| The flat log keeps records in order | yes, by what reads return | `R01-move-batches-ahead-of-a-record`: 25 checks. That run was cut short, which by itself fails one |
+| Passes on a standby | [not in the product](../shard/passes-on-the-standby.md) | |
+
+No older check noticed the first three faults. The new cases add almost no load: a `get` takes the place of one keyed scan in five, and the others cost a small scan every few seconds.
+
+**`OutputsKeepInStep` missed its fault twice.** Its first form knew that a run had committed only once that run had ended, but the run that matters is still waiting for its output.
+It now asks the opening itself: an id that was fed, and is not among the opening's new rows, must be in every output. With a delay of 2 s that form missed the fault too, since few openings fell in so short a time.
+So the check notices only a wide window. The simulator has the narrow ones.
+
+It still leaves out `table describe` and `table locations` as makers of versions, a job whose tables change, and the Java client.
+
+## The rounds
+
+Nodes and the blob service had 4 cores each, and the clients 8. Each node's machine ran a node of two clusters, so every fault struck both. Each cluster had two buckets.
+
+- **Quick** has 12 shards, the `s3` profile, waiting periods of seconds and ballast.
+- **Bad** has TLS, the `s3-bad` profile, a flood, and the default `retention`, so that owners prove by reading.
+
+| round | nodes of | seconds | faults | batches acknowledged: quick, bad | checkpoints | changes of owner | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | a7eaeef4e | 200 | 9: cuts, two of them one-way, a pause of 25 s, power lost on three nodes and the store, a wipe | 7,397, 24,600 | 3,031 | 72 | both passed |
+| 2 | a7eaeef4e | 240 | 20 drawn at random: power lost 9 times, 5 wipes, cuts, pauses, a kill and stops | 6,982, 27,723 | 3,141 | 95 | both passed |
+| 3 | 2640e880a | 230 | all power lost at once, clocks 600 s ahead and behind, a machine destroyed and replaced, 15% packet loss, a paused store, a link of 10 Mbit/s, a one-way cut | 9,056, 29,440 | 3,480 | 59 | both passed |
+| 4 | 1154ce5d0 | 240 | 19 drawn at random, with three clocks left 30 or 600 s behind | 16,182, 32,542 | 4,787 | 136 | quick passed, and its buckets emptied once the clocks were right. **Bad failed `EverythingFinishes`** |
+
+**No round lost, doubled or changed a row.** After each of the first three, `verify` found both stores sound, though by then the check had dropped its tables.
+
+**Round 4's failure was the run's mistake.** One table's retention had not removed its overdue rows 180 s after the load. Two nodes' clocks were still 600 s behind, and [a row must be too old by both clocks](../../../docs/removing-rows.md#retention).
+The check's page says to add a clock's error to `--settle`, and we had not. To test that reading we left the cluster running and counted: 127 such rows in each of five counts, and none 8 s after the clocks were set right.
+Round 5 has the same seed and limits, and sets the clocks right when the other faults end.
+
+Round 2 was meant to have wrong clocks too. A mistake in the script left them within a second or so, which only its log showed.
+
+No round judged waits, since faults overlapped and three clusters shared four cores at first. None made backups. Only round 4 waited for empty buckets.
+
+## The old failure
+
+In the first three rounds the machines also ran c48c24dc3, one of the two commits of which the lost run may have been, under two copies of its own check. We changed only one thing: at its end the check wrote the calls that were still open to a second file.
+
+| round | last loss of power or of a machine, before the load's end | that commit's verdicts | calls missing from the records | with them put back |
+| --- | --- | --- | --- | --- |
+| 1 | about 10 s | **both failed** `NoInventedRows`, `BatchesAreAtomic` and `OffsetsAreExact`, and one `CountsAreExact` | 9 and 38 | both passed |
+| 2 | about 30 s | **both failed** all four, and one `FiltersKeepTheirRows` | 207 and 160 | both passed |
+| 3 | about 140 s | both passed | 18 and 39 | |
+
+So that check fails, with a sound product, when a machine loses power near the end: four records of four. It recorded a call only at its reply or after 60 s, and a dead machine sends neither a reply nor a reset.
+A batch that the machine had stored then looked invented. Nothing else failed in the six records of that commit.
+
+**This does not prove that the lost run failed so.** Its record is gone, and so is the time of its faults. But the rounds of that time did cut power, and this cause needs nothing more.
+The other known candidate, a deadlock, showed in one record of 42. Both were mended before 0.4.0, and the log has been rebuilt since. So the entry has left the known issues.
+
+## What is left
+
+- Repeat the rounds on the last commit of the release.
+- Backups, restores and an upgrade have not met a loss of power.
+- The store here is the blob service. No real store has been tried with these faults.
