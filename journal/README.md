@@ -247,6 +247,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Speed
 
+- [A burst's cores are full from its first millisecond, and the compiler comes after it](decisions/speed/a-burst-by-the-tenth-of-a-second.md) Is there idle time in a burst, or a compiler to silence, and what would it take to reach 0.8 s?
 - [Why one node's gains vanished on three](decisions/speed/a-burst-on-three-nodes.md)
 - [A stream's digest hashes each column's texts as one](decisions/speed/a-cheaper-digest.md)
 - [Two costs of the harness in a burst](decisions/speed/a-cheaper-harness.md)
