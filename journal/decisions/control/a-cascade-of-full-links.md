@@ -6,7 +6,7 @@
 
 On thirty machines, calm bursts had a p99 of 7.7 and 8.2 s, a kill 26 s, and one table took no write for 57 s. Every row was right. Each machine's network was a tunnel that was 75 to 100% busy,
 so links filled at about a third of the nodes' rated capacity. Release 0.4 on the same machines had calm p99s of 9.5 and 5.7 s, so the tunnels limit both. But its median node took 2.9 s, against 4.7 to 5.5.
-The nodes' logs and threads showed several faults. **No fix below has been run on such machines.** The pause in touching the heap, the spacing of probes and the successor's rounds have no test of their own.
+The nodes' logs and threads showed several faults. **No fix below has been run on such machines.** The pause in touching the heap, the spacing of probes and the successor's rounds had no test of their own [until later](what-a-restart-waited-for.md#four-changes-that-had-no-test).
 
 ## Heirs were drained for what they had inherited
 
@@ -79,5 +79,5 @@ These are from a calm run of a hundred nodes and a hundred buckets in the simula
 | Building a status for each ping | It walks every peer and every bucket, and took a quarter of the simulation's time | Left. About 1% of a core |
 | The placer and the routes | Under 3% of the simulation's time at rest | Fine |
 | Copies of heartbeats | One for each node and bucket: 33 PUTs a second for each node | Those beyond the second bucket are now made every two minutes |
-| A start's test for copied buckets | Four GETs for each node and bucket, half of them in the first bucket. At thirty nodes and 80 buckets, a restart of all makes 290,000 | **Left.** The first bucket's heartbeats could be read once for all the comparisons |
+| A start's test for copied buckets | Four GETs for each node and bucket, half of them in the first bucket. At thirty nodes and 80 buckets, a restart of all makes 290,000 | [Cut to a quarter](what-a-restart-waited-for.md#each-heartbeat-is-read-once) later |
 | A node without a standby asks every bucket for snapshots | One listing for each bucket | Left |
