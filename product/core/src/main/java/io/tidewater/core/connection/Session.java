@@ -38,7 +38,6 @@ public final class Session {
     private final SessionCredit credit;
     final SessionOutput output;
     private boolean appendedLast;
-    private long askedForRoutesNanos;
     private long heardNanos;
     private long lookedNanos;
     private boolean midFrame;
@@ -58,7 +57,6 @@ public final class Session {
         this.calls = new OpenCalls(this, allowance, this::dropped);
         this.credit = new SessionCredit(sessions, service, allowance, calls, output);
         this.heardNanos = sessions.loop.nanoTime();
-        this.askedForRoutesNanos = heardNanos - DEADLINE_NANOS;
     }
 
     int allowanceBytes() {
@@ -240,9 +238,6 @@ public final class Session {
         open.stage = OpenCall.Stage.RUNNING;
         open.beganNanos = heardNanos;
         appendedLast = call instanceof Call.Append;
-        if (call instanceof Call.GetRoutes) {
-            askedForRoutesNanos = heardNanos;
-        }
         open.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
 
@@ -278,13 +273,9 @@ public final class Session {
         output.stopWaitingFor(open);
     }
 
-    boolean isWriter() {
-        return appendedLast;
-    }
-
     /** A writer soon hears from the node anyway, and a client that is stuck asks again within the deadline. */
     boolean mayAwaitRoutes(long now) {
-        return now - (appendedLast ? askedForRoutesNanos : heardNanos) < DEADLINE_NANOS;
+        return !appendedLast && now - heardNanos < DEADLINE_NANOS;
     }
 
     /** Returns whether there is more to watch. */

@@ -13,7 +13,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -29,11 +28,8 @@ public final class Sessions {
 
     private static final Duration TICK = Duration.ofMillis(50);
 
-    /** Up to this size so few shards change hands that every node can tell all its clients of each. */
+    /** Up to this size so few shards change hands that every node can tell all its clients of each at once. */
     private static final int FEW_NODES = 6;
-
-    /** These writes take about a twentieth of a tick. */
-    static final int TOLD_IN_A_TICK = 64;
 
     /**
      * What all of a node's connections share.
@@ -71,10 +67,6 @@ public final class Sessions {
     final Port port;
     final Scheduler loop;
     private final Set<Session> open = new LinkedHashSet<>();
-
-    /** Those that wait for their turn to hear of new routes. Writers come first, since one may have calls at a frozen node too. */
-    private final SequencedSet<SessionOutput> untold = new LinkedHashSet<>();
-
     private final List<Session> watched = new ArrayList<>();
     private final List<SessionOutput> written = new ArrayList<>();
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
@@ -82,7 +74,6 @@ public final class Sessions {
     private final IdentityHashMap<Reply.Routes, List<Route>> changesSince = new IdentityHashMap<>();
     private Reply.Routes routes;
     private boolean ticking;
-    private boolean telling;
     private volatile int unansweredCalls;
 
     /** To be made and used on {@code loop}. */
@@ -146,7 +137,6 @@ public final class Sessions {
 
     void forget(Session session) {
         open.remove(session);
-        untold.remove(session.output);
     }
 
     private void drain() {
@@ -189,30 +179,9 @@ public final class Sessions {
                 || changed.stream().anyMatch(route -> port.address().equals(route.address()));
         long now = loop.nanoTime();
         for (Session session : open) {
-            if (session.mayAwaitRoutes(now)) {
+            if (toAll || session.mayAwaitRoutes(now)) {
                 session.output.flushSoon();
-            } else if (toAll && session.isWriter()) {
-                untold.addFirst(session.output);
-            } else if (toAll) {
-                untold.add(session.output);
             }
-        }
-        if (!telling) {
-            tellSome();
-        }
-    }
-
-    /**
-     * Telling thousands in one turn would hold up every append, just when a dead node's jobs arrive
-     * (journal/decisions/speed/where-a-kill-costs-time.md).
-     */
-    private void tellSome() {
-        for (int i = 0; i < TOLD_IN_A_TICK && !untold.isEmpty(); i++) {
-            untold.removeFirst().flushSoon();
-        }
-        telling = !untold.isEmpty();
-        if (telling) {
-            loop.schedule(TICK, () -> post(this::tellSome));
         }
     }
 
@@ -222,7 +191,6 @@ public final class Sessions {
         Reply.Routes told = output.told;
         if (told != null && told != routes) {
             output.told = routes;
-            untold.remove(output);
             List<Route> changed = changesSince(told);
             if (!changed.isEmpty()) {
                 pipe.write(new Frame.News(routes.withRoutes(changed)));

@@ -27,9 +27,8 @@ class SessionsTest {
 
     private final RouteFeed feed = new RouteFeed();
     private final Budget budget = new Budget(1 << 20, 100);
-    private final AtOnce loop = new AtOnce();
     private final Sessions sessions =
-            new Sessions(new Sessions.Port("n0", feed, budget, budget, Runnable::run, 0), loop);
+            new Sessions(new Sessions.Port("n0", feed, budget, budget, Runnable::run, 0), new AtOnce());
 
     @Test
     void inALargeClusterAWriterHearsOfOthersShardsWithItsNextAcknowledgement() {
@@ -60,33 +59,6 @@ class SessionsTest {
         assertThat(writer.owners).containsExactly("n1");
     }
 
-    @Test
-    void aCrowdIsToldSomeAtATimeAndWritersFirst() {
-        List<Client> spares = crowdOf(Sessions.TOLD_IN_A_TICK, new Call.GetRoutes(List.of(), 0));
-        List<Client> writers = crowdOf(2 * Sessions.TOLD_IN_A_TICK, APPEND);
-        loop.pass(Duration.ofMinutes(1));
-
-        giveShardTo("n1", 3);
-        assertThat(writers).filteredOn(Client::hasHeard).hasSize(Sessions.TOLD_IN_A_TICK);
-        loop.pass(Duration.ofMillis(50));
-        assertThat(writers).allMatch(Client::hasHeard);
-        assertThat(spares).noneMatch(Client::hasHeard);
-        loop.pass(Duration.ofMillis(50));
-        assertThat(spares).allMatch(Client::hasHeard);
-    }
-
-    @Test
-    void writersThatHaveLatelyAskedForRoutesWaitForNoTurn() {
-        List<Client> stuck = crowdOf(2 * Sessions.TOLD_IN_A_TICK, new Call.GetRoutes(List.of(), 0));
-        stuck.forEach(writer -> writer.call(APPEND));
-        giveShardTo("n1", 3);
-        assertThat(stuck).allMatch(Client::hasHeard);
-    }
-
-    private List<Client> crowdOf(int count, Call<?> first) {
-        return IntStream.range(0, count).mapToObj(_ -> new Client(first)).toList();
-    }
-
     private void giveShardTo(String owner, int nodes) {
         feed.follow(
                 _ -> new CompletableFuture<>(),
@@ -104,10 +76,6 @@ class SessionsTest {
 
         Client(Call<?> first) {
             call(first);
-        }
-
-        boolean hasHeard() {
-            return !owners.isEmpty();
         }
 
         void call(Call<?> call) {
@@ -138,19 +106,8 @@ class SessionsTest {
         }
     }
 
-    /** Time stands still until it is told to pass, and tasks run on the calling thread. */
+    /** Time stands still, and tasks run on the calling thread. */
     private static final class AtOnce implements Scheduler {
-        private final List<Runnable> timers = new ArrayList<>();
-        private long nanos;
-
-        /** Runs each timer that was set by now. */
-        void pass(Duration time) {
-            nanos += time.toNanos();
-            List<Runnable> due = List.copyOf(timers);
-            timers.clear();
-            due.forEach(Runnable::run);
-        }
-
         @Override
         public void execute(Runnable task) {
             task.run();
@@ -158,7 +115,7 @@ class SessionsTest {
 
         @Override
         public long nanoTime() {
-            return nanos;
+            return 0;
         }
 
         @Override
@@ -173,8 +130,7 @@ class SessionsTest {
 
         @Override
         public Timer schedule(Duration delay, Runnable task) {
-            timers.add(task);
-            return () -> timers.remove(task);
+            return () -> {};
         }
     }
 }
