@@ -116,6 +116,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Thirty nodes that keep up, and their tail](decisions/control/thirty-nodes-under-load.md) (of an unreleased commit)
 - [Two questions that only separate machines can answer](decisions/control/two-questions-for-separate-machines.md)
 - [What a fault adds to a wait](decisions/control/what-a-fault-adds.md) (of an unreleased commit)
+- [What a restart, a kill and four marginal tests waited for](decisions/control/what-a-restart-waited-for.md) Why did one node of thirty take a minute to roll, and why did four tests come close to failing?
 - [What kept a slow node from being relieved](decisions/control/what-kept-a-slow-node-from-relief.md)
 - [What separate machines had not yet shown](decisions/control/what-separate-machines-had-not-shown.md)
 - [When every node is behind: do nothing twice, and put off what nobody waits for](decisions/control/when-all-are-behind.md) After a restart of every node, the cores were full for 15 s. How much of that work was needed?

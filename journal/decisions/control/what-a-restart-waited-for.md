@@ -71,7 +71,7 @@ Limiting only the slices that compute would end that. It was not built, since th
 ## Two tests that failed once
 
 - **`test_stalled_rewrites`** has the store refuse a rewrite, reads the table with Spark, and then expects `tidewater status` to succeed. After 30 s of refusals the node rightly reports stalled maintenance, and on a crowded machine Spark took that long.
-  The test was wrong. It now requires the verdict to be unhealthy exactly when the status names that stall.
+  A pause of 35 s reproduces that. The test was wrong, and now requires the verdict to be unhealthy exactly when the status names that stall.
 - **`TidewaterOverHttpTest`** left no log or stack of its hang. I ran its five cases 408 times in random order on full cores, and read the client's download and its shared threads for a lost wake-up. Neither showed anything, so **its cause is unknown.**
 
 ## A kill in a burst
@@ -82,7 +82,16 @@ Limiting only the slices that compute would end that. It was not built, since th
 | real nodes at 8% of `dense-kill`, with the store and the load on the same four cores, which were full | 1.74 |
 | of that, from the signal until the last shard was served | about 0.7 |
 
-So the protocol leaves no pause to remove, and the rest is the heirs' CPU, as [the trace](../speed/where-a-kill-costs-time.md) found. KILLNEWS
+So the protocol leaves no pause to remove, and the rest is the heirs' CPU, as [the trace](../speed/where-a-kill-costs-time.md) found. That trace had left one change to be timed on a quiet machine: an heir tells 64 sockets a tick of new routes, and not all in one turn. **It lost.**
+It is NEWSHASH, and was reverted. These are runs of `dense-kill --deployed` on 32 quiet cores, in this order. The control was a build with tracing and other work on checkpoints, and not the change's parent.
+
+| | checkpoint p99 | append p99 | longest gap, ms |
+| --- | --- | --- | --- |
+| with it | 2,375 | 789 | 1,888 |
+| without | 1,916 | 609 | 1,334 |
+| with it | 2,248 | 796 | 1,946 |
+
+So the aims of 1.5 and 1.2 s are still missed. The trace's other untimed change, more room on the connections between nodes, is the next to try.
 
 ## The known stalls
 
