@@ -83,7 +83,7 @@ Limiting only the slices that compute would end that. It was not built, since th
 | of that, from the signal until the last shard was served | about 0.7 |
 
 So the protocol leaves no pause to remove, and the rest is the heirs' CPU, as [the trace](../speed/where-a-kill-costs-time.md) found. That trace had left one change to be timed on a quiet machine: an heir tells 64 sockets a tick of new routes, and not all in one turn. **It lost.**
-It is NEWSHASH, and was reverted. These are runs of `dense-kill --deployed` on 32 quiet cores, in this order. The control was a build with tracing and other work on checkpoints, and not the change's parent.
+It is 61855066c, and was reverted. These are runs of `dense-kill --deployed` on 32 quiet cores, in this order. The control was a build with tracing and other work on checkpoints, and not the change's parent.
 
 | | checkpoint p99 | append p99 | longest gap, ms |
 | --- | --- | --- | --- |
