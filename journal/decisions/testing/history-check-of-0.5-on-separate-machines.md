@@ -48,12 +48,13 @@ Nodes and the blob service had 4 cores each, and the clients 8. Each node's mach
 | 2 | a7eaeef4e | 240 | 20 drawn at random: power lost 9 times, 5 wipes, cuts, pauses, a kill and stops | 6,982, 27,723 | 3,141 | 95 | both passed |
 | 3 | 2640e880a | 230 | all power lost at once, clocks 600 s ahead and behind, a machine destroyed and replaced, 15% packet loss, a paused store, a link of 10 Mbit/s, a one-way cut | 9,056, 29,440 | 3,480 | 59 | both passed |
 | 4 | 1154ce5d0 | 240 | 19 drawn at random, with three clocks left 30 or 600 s behind | 16,182, 32,542 | 4,787 | 136 | quick passed, and its buckets emptied once the clocks were right. **Bad failed `EverythingFinishes`** |
+| 5 | 1154ce5d0 | 240 | the same 19, with two clocks 30 s ahead and one 600 s behind until the faults ended | 12,189, 33,071 | 4,930 | 105 | both passed |
 
 **No round lost, doubled or changed a row.** After each of the first three, `verify` found both stores sound, though by then the check had dropped its tables.
 
 **Round 4's failure was the run's mistake.** One table's retention had not removed its overdue rows 180 s after the load. Two nodes' clocks were still 600 s behind, and [a row must be too old by both clocks](../../../docs/removing-rows.md#retention).
 The check's page says to add a clock's error to `--settle`, and we had not. To test that reading we left the cluster running and counted: 127 such rows in each of five counts, and none 8 s after the clocks were set right.
-Round 5 has the same seed and limits, and sets the clocks right when the other faults end.
+Round 5 has the same seed and limits, and sets the clocks right when the other faults end. The seed does not fix the clocks' errors, so they differ.
 
 Round 2 was meant to have wrong clocks too. A mistake in the script left them within a second or so, which only its log showed.
 
@@ -74,6 +75,11 @@ A batch that the machine had stored then looked invented. Nothing else failed in
 
 **This does not prove that the lost run failed so.** Its record is gone, and so is the time of its faults. But the rounds of that time did cut power, and this cause needs nothing more.
 The other known candidate, a deadlock, showed in one record of 42. Both were mended before 0.4.0, and the log has been rebuilt since. So the entry has left the known issues.
+
+## Two changed tests, reviewed
+
+- **The recorder now compresses on a thread of its own** (9c421e7f1). It is as strict. A call is still stamped before it is sent and after its reply, the limits are the same, and calls that are open at the end are still recorded. The rounds above had the older recorder.
+- **`test_stalled_rewrites` lets `status` be unhealthy if it names the stalled rewrite** (18da5280c). That is right while the test refuses the rewrite. It is slightly weaker in two ways: the last call, after the store has recovered, gets the same allowance, and a second cause of ill health would pass beside the stall.
 
 ## What is left
 
