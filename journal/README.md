@@ -30,6 +30,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Stored records have types of their own](decisions/log/stored-types.md)
 - [A takeover has five phases, and the checks for a lost store lie behind one interface](decisions/log/takeover-phases.md)
 - [The flat log: fixed entries, and stream numbers that last for one object](decisions/log/the-flat-log.md)
+- [The upgrade from 0.4, tried by following the changelog](decisions/log/the-upgrade-from-0.4.md) Does an operator who has only the changelog get from 0.4 to level 5 with every row?
 - [The upgrade to format 3 stops every node once, and claims every shard](decisions/log/upgrade-to-format-3.md)
 - [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md)
 - [When a log moves to another bucket](decisions/log/when-a-log-moves.md)

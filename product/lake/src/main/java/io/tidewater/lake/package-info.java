@@ -13,18 +13,21 @@
  *       in uncompressed pages.
  *   <li>{@code cN-tSTAMPS-sSCHEMA} for one that maintenance wrote. A sorted one has {@code -oORDER} after its number,
  *       and so has a manifest of only such files.
- *   <li>{@code mSCHEMA-sOLDEST} for a manifest, where OLDEST is the oldest schema among its files. A
+ *   <li>{@code mSCHEMA-sOLDEST} for a manifest, where OLDEST is the oldest schema among its files. For spec 1
+ *       it has {@code u} in place of {@code m}, and for a later spec {@code mSPEC} comes first. A
  *       {@code .fresh.avro} is folded by the next round, the {@code .working.avro} lists the files that may still be
  *       compacted, and a {@code .settled.avro} is left alone by compaction. One with {@code -aside-} lists
  *       files that could not be written again.
  *   <li>{@code pRANGE-mSCHEMA-sOLDEST} for a {@code .shelf.avro}, which lists small files for which the working
  *       manifest had no room.
- *   <li>{@code l} for a {@code .list.avro}, and {@code h} for a {@code .history.json}.
+ *   <li>{@code l}, with a number if its commit has several, for a {@code .list.avro}, and {@code h} for a {@code .history.json}.
  *   <li>{@code f5FLAGS-BYTES} for a {@code .metadata.json}. FLAGS is one hex digit: 1 while it has files that are yet
  *       to be rewritten for stock readers, plus 2 if no stock reader misreads those, plus 4 if it has enough new files
  *       to be worth a round. BYTES counts its uncompressed pages if they swell it, and is otherwise 0.
  *   <li>Before level 5, {@code v-3} for that file, or {@code v-3o} for flag 1. {@code loose-} before it is flag 4.
  * </ul>
+ *
+ * <p>A number, or a letter and numbers as in {@code r0_1}, may come first. That only keeps the names of one upload apart.
  *
  * <p>{@code rBYTES-} before a manifest's or a version's name counts uncompressed pages. Names from earlier formats can
  * lack these numbers, and have {@code v} or {@code v-2}.
@@ -53,7 +56,8 @@
  * eN-SUPERSEDED_MARKERS_BYTES}, with the extension {@code .deletes.parquet}. The two counts are of rows, and add up to the positions
  * that it lists. Unless it has no markers, the BYTES before the footer's checksum are one Zstandard frame. That is a bitmap of the
  * markers' positions, lowest bit first, which ends with its last byte that is not 0. The other positions are of superseded rows. A {@code
- * .deletes.avro} manifest lists all the delete files of one partition spec, and no deleted entries. A data file has {@code -parted}
+ * .deletes.avro} manifest lists all the delete files of one partition spec, and no deleted entries. It is named like any manifest,
+ * after {@code eN} and without OLDEST. A data file has {@code -parted}
  * after its number if a round has sorted its rows into partitions.
  *
  * <h2>Metadata</h2>
