@@ -51,7 +51,6 @@ final class Request<T> {
     private boolean finished;
     private boolean awaitingTurn;
     private boolean everSent;
-    private boolean hedged;
     private boolean slowButSound;
     private long patientSinceNanos;
     private long raceStartNanos;
@@ -170,10 +169,6 @@ final class Request<T> {
         }
         link.carried(attempt.through, sizeBytes);
         attempt.learnSize();
-        if (purpose.hedges()
-                && scheduler.nanoTime() - attempt.sentNanos < hedging.delay().toNanos()) {
-            lanes.copies.answeredOnTime();
-        }
         if (racing.isEmpty() || conclusive.test(value)) {
             succeed(value);
         } else {
@@ -247,9 +242,6 @@ final class Request<T> {
             return false;
         }
         finished = true;
-        if (hedged) {
-            lanes.copies.end();
-        }
         if (result.isCancelled() && !answered) {
             responsiveness.withdraw(purpose.verb);
         } else {
@@ -290,7 +282,6 @@ final class Request<T> {
         final double through = link.join(sizeBytes);
         final boolean sentToALiveStore = storeAnswers();
         Scheduler.Timer timer;
-        private long lastLook = lanes.copies.mark();
 
         Attempt(long sentNanos, Lane lane) {
             this.lane = lane;
@@ -319,25 +310,12 @@ final class Request<T> {
                     && waited.compareTo(hedging.delay().multipliedBy(2)) < 0;
             if (!wanted || left.compareTo(hedging.delay()) < 0) {
                 timer = scheduler.schedule(left.isPositive() ? left : hedging.delay(), this::timeOut);
-            } else if (!premature && earnsCopy()) {
+            } else if (!premature && hedging.trySpend()) {
                 timer = scheduler.schedule(left, this::timeOut);
                 awaitTurn();
             } else {
                 timer = scheduler.schedule(hedging.delay(), this::hedge);
             }
-        }
-
-        private boolean earnsCopy() {
-            boolean hasRoom = hedged || lanes.copies.hasRoom(lastLook);
-            lastLook = lanes.copies.mark();
-            if (!hasRoom || !hedging.trySpend()) {
-                return false;
-            }
-            if (!hedged) {
-                hedged = true;
-                lanes.copies.begin();
-            }
-            return true;
         }
 
         private void timeOut() {
@@ -377,7 +355,7 @@ final class Request<T> {
         private void goOnSlowly() {
             renewPatience();
             learnSize();
-            if (purpose.hedges() && racing.size() == 1 && !link.isSlowFor(sizeBytes) && earnsCopy()) {
+            if (purpose.hedges() && racing.size() == 1 && !link.isSlowFor(sizeBytes) && hedging.trySpend()) {
                 awaitTurn();
             }
         }
