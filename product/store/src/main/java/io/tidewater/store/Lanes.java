@@ -14,6 +14,8 @@ final class Lanes {
     /** At the bucket's own limit only a small share of requests is throttled, so this many in a row are rare. */
     private static final int REFUSALS_IN_A_ROW = 16;
 
+    final Congestion congestion = new Congestion();
+
     private final Lane usual;
     private final Lane apart;
     private final Map<String, Integer> refusalsByFolder = new HashMap<>();

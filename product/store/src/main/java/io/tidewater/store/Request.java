@@ -134,6 +134,9 @@ final class Request<T> {
             if (purpose.verb == Purpose.Verb.PUT) {
                 responsiveness.pace.begin();
             }
+            if (isFile()) {
+                lanes.congestion.begin();
+            }
         }
         if (racing.isEmpty()) {
             raceStartNanos = now;
@@ -156,6 +159,11 @@ final class Request<T> {
         return true;
     }
 
+    /** A data file, a pack or a range of one. Log writes keep their copies, since a log leaves a narrow bucket. */
+    private boolean isFile() {
+        return purpose.queues() && sizeBytes >= Congestion.LEAST_BYTES;
+    }
+
     private void awaitTurn() {
         if (!finished && !awaitingTurn) {
             awaitingTurn = true;
@@ -169,6 +177,9 @@ final class Request<T> {
         }
         link.carried(attempt.through, sizeBytes);
         attempt.learnSize();
+        if (isFile()) {
+            lanes.congestion.answered(scheduler.nanoTime() - attempt.sentNanos, hedging.delay());
+        }
         if (racing.isEmpty() || conclusive.test(value)) {
             succeed(value);
         } else {
@@ -250,6 +261,9 @@ final class Request<T> {
         if (everSent && purpose.verb == Purpose.Verb.PUT) {
             responsiveness.pace.end(answered, sizeBytes);
         }
+        if (everSent && isFile()) {
+            lanes.congestion.end();
+        }
         while (!racing.isEmpty()) {
             Attempt loser = racing.getFirst();
             retire(loser);
@@ -282,6 +296,7 @@ final class Request<T> {
         final double through = link.join(sizeBytes);
         final boolean sentToALiveStore = storeAnswers();
         Scheduler.Timer timer;
+        private long lastLook = lanes.congestion.mark();
 
         Attempt(long sentNanos, Lane lane) {
             this.lane = lane;
@@ -310,12 +325,21 @@ final class Request<T> {
                     && waited.compareTo(hedging.delay().multipliedBy(2)) < 0;
             if (!wanted || left.compareTo(hedging.delay()) < 0) {
                 timer = scheduler.schedule(left.isPositive() ? left : hedging.delay(), this::timeOut);
-            } else if (!premature && hedging.trySpend()) {
+            } else if (!premature && !sharesANarrowLink() && hedging.trySpend()) {
                 timer = scheduler.schedule(left, this::timeOut);
                 awaitTurn();
             } else {
                 timer = scheduler.schedule(hedging.delay(), this::hedge);
             }
+        }
+
+        private boolean sharesANarrowLink() {
+            boolean congested = isFile() && lanes.congestion.holdsUpOthers(lastLook);
+            lastLook = lanes.congestion.mark();
+            Duration quiet = reply instanceof Transfer<T> transfer
+                    ? transfer.progress().quietFor()
+                    : Duration.ofNanos(scheduler.nanoTime() - sentNanos);
+            return congested && quiet.compareTo(Congestion.STANDSTILL) < 0;
         }
 
         private void timeOut() {
@@ -355,7 +379,11 @@ final class Request<T> {
         private void goOnSlowly() {
             renewPatience();
             learnSize();
-            if (purpose.hedges() && racing.size() == 1 && !link.isSlowFor(sizeBytes) && hedging.trySpend()) {
+            if (purpose.hedges()
+                    && racing.size() == 1
+                    && !link.isSlowFor(sizeBytes)
+                    && !sharesANarrowLink()
+                    && hedging.trySpend()) {
                 awaitTurn();
             }
         }

@@ -92,6 +92,40 @@ class TroubledBucketTest {
     }
 
     @Test
+    void filesThatAllMoveSlowlyAreSentOnceAndSoIsTheNextThatComesAlone() {
+        always(Fate.answered(8_000).movingFor(8));
+        var files = files("burst", 15);
+        time.advance(Duration.ofMillis(8_001));
+        assertSucceeded(files);
+
+        time.await(files("alone", 1).getFirst());
+        assertThat(sent).isEqualTo(16);
+    }
+
+    @Test
+    void filesThatAllStandStillGetTheirCopiesLongBeforeTheyTimeOut() {
+        always(Fate.LOST);
+        var files = files("lost", 15);
+        time.advance(Duration.ofMillis(1));
+        always(Fate.answered(40));
+        time.advance(Duration.ofMillis(2_300));
+
+        assertSucceeded(files);
+    }
+
+    @Test
+    void filesThatStallAmongQuickOnesGetTheirCopiesAtOnce() {
+        always(Fate.LOST);
+        var stalled = files("stalled", 5);
+        time.advance(Duration.ofMillis(1));
+        always(Fate.answered(40));
+        files("quick", 10);
+        time.advance(Duration.ofMillis(250));
+
+        assertSucceeded(stalled);
+    }
+
+    @Test
     void aSoundBucketTakesManyPacksAtOnceButNotAll() {
         always(Fate.answered(100));
         List<CompletableFuture<Void>> packs = packs(64);
@@ -176,6 +210,12 @@ class TroubledBucketTest {
     private List<CompletableFuture<Void>> packs(int count) {
         return IntStream.range(0, count)
                 .mapToObj(number -> store.upload("packs/" + number, PACK))
+                .toList();
+    }
+
+    private List<CompletableFuture<Void>> files(String name, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> store.upload("data/" + name + number, new byte[100_000]))
                 .toList();
     }
 
