@@ -46,7 +46,7 @@ final class ConnectionPool {
     private final EventLoop loop;
     private final Origin origin;
     private final Addresses addresses;
-    private final SendBacklog backlog;
+    private final SendBacklog.Follower backlog;
     private final IntSupplier warm;
     private final Set<Connection> open = new HashSet<>();
 
@@ -64,7 +64,7 @@ final class ConnectionPool {
     private volatile long usedNanos = System.nanoTime() - WARM_NANOS;
 
     /** @param warm how many connections to keep ready, whether they are used or not */
-    ConnectionPool(EventLoop loop, Origin origin, SendBacklog backlog, IntSupplier warm) {
+    ConnectionPool(EventLoop loop, Origin origin, SendBacklog.Follower backlog, IntSupplier warm) {
         this.loop = loop;
         this.origin = origin;
         this.addresses = origin.addresses();

@@ -94,6 +94,10 @@ public final class ObjectTransport implements AutoCloseable {
             };
     private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
     private final Set<URI> buckets = ConcurrentHashMap.newKeySet();
+
+    /** One for all hosts, since they share the link. Spread over twenty, a burst's uploads would be many at none. */
+    private final SendBacklog backlog = new SendBacklog();
+
     private final @Nullable Path authorities;
     private final Bootstrap sockets;
     private final DnsNameResolver resolver;
@@ -105,14 +109,13 @@ public final class ObjectTransport implements AutoCloseable {
     public final class Host {
         private final ConnectionPool prompt;
         private final List<ConnectionPool> bulk;
-        private final SendBacklog backlog = new SendBacklog();
 
         private Host(URI url) {
             boolean secure = url.getScheme().equals("https");
             var origin = new Origin(url, sockets, secure ? tls() : null, resolver);
-            prompt = pool(promptLoop.next(), origin, backlog, () -> secure ? WARM_FOR_PROMPT : 0);
-            bulk = Stream.generate(
-                            () -> pool(bulkLoops.next(), origin, backlog, () -> secure ? warmForBulk() / bulkCount : 0))
+            prompt = pool(promptLoop.next(), origin, backlog::followLogWrite, () -> secure ? WARM_FOR_PROMPT : 0);
+            bulk = Stream.generate(() -> pool(
+                            bulkLoops.next(), origin, backlog::follow, () -> secure ? warmForBulk() / bulkCount : 0))
                     .limit(bulkCount)
                     .toList();
         }
@@ -204,7 +207,8 @@ public final class ObjectTransport implements AutoCloseable {
         return Math.min(affordable, WARM_FOR_A_BUCKET * buckets.size());
     }
 
-    private ConnectionPool pool(EventLoop loop, Origin origin, SendBacklog backlog, IntSupplier warmOverAllHosts) {
+    private ConnectionPool pool(
+            EventLoop loop, Origin origin, SendBacklog.Follower backlog, IntSupplier warmOverAllHosts) {
         return new ConnectionPool(
                 loop, origin, backlog, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts.getAsInt(), hosts.size()) : 0);
     }

@@ -17,11 +17,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
- * Tells whether the link to a host is full, without knowing its rate. A link with room takes a file's bytes within a few
- * milliseconds. So the link counts as full while many uploads still have bytes in their sockets well after they began. How soon the
- * store answers, and how soon busy cores see that answer, make no difference. Thread-safe.
+ * Tells whether a process's link to the store is full, without knowing its rate. A link with room takes a file's bytes within a few
+ * milliseconds. So the link counts as full while many uploads still have bytes in their sockets well after they began, and for a while
+ * after log writes often have. How soon the store answers, and how soon busy cores see that answer, make no difference. Thread-safe.
  */
 final class SendBacklog {
+    /** Is told of each upload that has just begun, on its channel's loop. */
+    interface Follower {
+        void follow(Channel channel, int bodyBytes, BooleanSupplier goesOn);
+    }
+
     /** The kernel's first window holds a smaller body whole. */
     private static final int LEAST_BYTES = 32 << 10;
 
@@ -34,11 +39,42 @@ final class SendBacklog {
     /** A full link drains for a moment whenever its senders hold back. */
     private static final long REMEMBER_NANOS = Duration.ofMillis(125).toNanos();
 
+    /** A sound connection sends this much within {@link #LOOK_MILLIS}. */
+    private static final long BYTES_A_LOOK = 1 << 20;
+
+    /** About four seconds of a busy node's log writes, so that a burst alone does not make {@link #OFTEN}. */
+    private static final double WRITES_REMEMBERED = 128;
+
+    private static final double OFTEN = 0.25;
+
+    /** A node answers a full link by halving its log writes, which hides the cause. */
+    private static final long REMEMBER_LOGS_NANOS = Duration.ofMinutes(1).toNanos();
+
     private final AtomicInteger backedUp = new AtomicInteger();
     private volatile long fullNanos = System.nanoTime() - REMEMBER_NANOS;
+    private volatile long logsHeldUpNanos = System.nanoTime() - REMEMBER_LOGS_NANOS;
+    private double shareHeldUp;
 
     boolean isLinkFull() {
-        return System.nanoTime() - fullNanos < REMEMBER_NANOS;
+        long now = System.nanoTime();
+        return now - fullNanos < REMEMBER_NANOS || now - logsHeldUpNanos < REMEMBER_LOGS_NANOS;
+    }
+
+    /** Like {@link #follow}, for a log write. A node has too few of those under way to make {@link #MANY}. */
+    void followLogWrite(Channel channel, int bodyBytes, BooleanSupplier goesOn) {
+        follow(channel, bodyBytes, goesOn);
+        if (bodyBytes >= LEAST_BYTES) {
+            Runnable look = () -> noteLogWrite(isBackedUp(channel, goesOn));
+            long millis = Math.max(LOOK_MILLIS, LOOK_MILLIS * bodyBytes / BYTES_A_LOOK);
+            channel.eventLoop().schedule(look, millis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private synchronized void noteLogWrite(boolean heldUp) {
+        shareHeldUp += ((heldUp ? 1 : 0) - shareHeldUp) / WRITES_REMEMBERED;
+        if (heldUp && shareHeldUp >= OFTEN) {
+            logsHeldUpNanos = System.nanoTime();
+        }
     }
 
     /** Follows an upload that has just begun, for as long as it {@code goesOn}. Only on the channel's loop. */
@@ -50,7 +86,7 @@ final class SendBacklog {
 
     private void lookLater(Channel channel, BooleanSupplier goesOn, int counted) {
         Runnable look = () -> {
-            int counts = goesOn.getAsBoolean() && unsentBytes(channel) >= LEAST_BYTES ? 1 : 0;
+            int counts = isBackedUp(channel, goesOn) ? 1 : 0;
             if (backedUp.addAndGet(counts - counted) >= MANY) {
                 fullNanos = System.nanoTime();
             }
@@ -59,6 +95,10 @@ final class SendBacklog {
             }
         };
         channel.eventLoop().schedule(look, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private static boolean isBackedUp(Channel channel, BooleanSupplier goesOn) {
+        return goesOn.getAsBoolean() && unsentBytes(channel) >= LEAST_BYTES;
     }
 
     /** What the kernel has refused, and on Linux what it has taken and the peer has not acknowledged. */

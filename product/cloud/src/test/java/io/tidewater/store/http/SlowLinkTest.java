@@ -116,6 +116,28 @@ class SlowLinkTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void theLinkStaysFullOnceLogWritesHaveOftenLainInTheirSockets() throws Exception {
+        int size = 100_000;
+        try (var store = open("http")) {
+            Bucket bucket = store.stripes().getFirst();
+            int writes = 0;
+            while (!bucket.isLinkFull()) {
+                var written = bucket.putIfAbsent("k" + writes++, new byte[size]);
+                try (Socket peer = server.accept()) {
+                    peer.getInputStream().read();
+                    Thread.sleep(40);
+                }
+                assertThat(written).failsWithin(Duration.ofMinutes(1));
+            }
+
+            assertThat(writes).as("a few are not enough").isGreaterThan(30);
+            Thread.sleep(200);
+            assertThat(bucket.isLinkFull()).isTrue();
+        }
+    }
+
+    @Test
     void aBodyThatIsReleasedHalfwayIsCutShort() throws Exception {
         var releasedAfterOneSlice = new Body() {
             @Override

@@ -52,6 +52,9 @@ public enum Envelope {
      */
     private static final int LOG_LEVEL = -200;
 
+    /** This one halves most rows, for about 4 ns a byte: see journal/decisions/speed/bytes-on-a-full-link.md. */
+    private static final int FULL_LINK_LEVEL = 1;
+
     /** Below this, compressing a log object costs more than sending the bytes: see journal/decisions/speed/uncompressed-log.md. */
     private static final double LEAST_SAVING = 0.15;
 
@@ -83,8 +86,11 @@ public enum Envelope {
     /**
      * Stores the body's length, a body that {@code fill} lays out in place, and then a value as {@link #write(Object, int)} does.
      * Gives the stored bytes, and the body, which shares their array unless they are compressed.
+     *
+     * @param linkIsFull whether bytes are scarcer than cores
      */
-    public WithBody<byte[]> writeWithBody(Object value, int level, int bodyBytes, Consumer<ByteBuffer> fill) {
+    public WithBody<byte[]> writeWithBody(
+            Object value, int level, boolean linkIsFull, int bodyBytes, Consumer<ByteBuffer> fill) {
         return Scratch.using(scratch -> {
             int version = writeValue(scratch, value, level);
             int bodyAt = HEADER_BYTES + Integer.BYTES;
@@ -95,7 +101,11 @@ public enum Envelope {
                     .slice(bodyAt, bodyBytes);
             fill.accept(body);
             int length = plain.length - OVERHEAD_BYTES;
-            byte[] out = compressIfItPays(scratch, ByteBuffer.wrap(plain, HEADER_BYTES, length), () -> plain);
+            byte[] out = compressIfItPays(
+                    scratch,
+                    linkIsFull ? FULL_LINK_LEVEL : LOG_LEVEL,
+                    ByteBuffer.wrap(plain, HEADER_BYTES, length),
+                    () -> plain);
             seal(out, 0, out.length - OVERHEAD_BYTES, length, version);
             return new WithBody<>(out, body);
         });
@@ -203,7 +213,8 @@ public enum Envelope {
 
     private byte[] wrap(Scratch payload, int version) {
         byte[] out = mayBePlain(version)
-                ? compressIfItPays(payload, payload.contents(), () -> payload.copy(HEADER_BYTES, CHECKSUM_BYTES))
+                ? compressIfItPays(
+                        payload, LOG_LEVEL, payload.contents(), () -> payload.copy(HEADER_BYTES, CHECKSUM_BYTES))
                 : payload.compress(1, payload.contents(), HEADER_BYTES, CHECKSUM_BYTES);
         seal(out, 0, out.length - OVERHEAD_BYTES, payload.size(), version);
         return out;
@@ -214,9 +225,9 @@ public enum Envelope {
         return (this == LOG || this == FLAT_LOG) && version >= Levels.FIRST;
     }
 
-    private static byte[] compressIfItPays(Scratch scratch, ByteBuffer payload, Supplier<byte[]> plain) {
-        if (scratch.estimateSaving(LOG_LEVEL, payload) >= LEAST_SAVING) {
-            byte[] out = scratch.compress(LOG_LEVEL, payload, HEADER_BYTES, CHECKSUM_BYTES);
+    private static byte[] compressIfItPays(Scratch scratch, int level, ByteBuffer payload, Supplier<byte[]> plain) {
+        if (scratch.estimateSaving(level, payload) >= LEAST_SAVING) {
+            byte[] out = scratch.compress(level, payload, HEADER_BYTES, CHECKSUM_BYTES);
             if (out.length - OVERHEAD_BYTES < payload.remaining()) {
                 return out;
             }

@@ -5,6 +5,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.LogFolder;
 import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -75,6 +76,7 @@ final class SegmentWriter {
     }
 
     private final Environment env;
+    private final Counters counters;
     private final LogFolder folder;
     private final LossGuard.OfSegment checks;
     private final Listener listener;
@@ -91,8 +93,9 @@ final class SegmentWriter {
     private boolean stopped;
 
     /** The state ends with the link to this segment. */
-    SegmentWriter(Environment env, LogState state, LossGuard guard, Listener listener) {
+    SegmentWriter(Environment env, LogState state, LossGuard guard, Counters counters, Listener listener) {
         this.env = env;
+        this.counters = counters;
         this.folder = state.folder();
         this.checks = guard.beginSegment(state);
         this.listener = listener;
@@ -162,9 +165,12 @@ final class SegmentWriter {
     /** Until the cluster's level has risen, nodes of the last release read the log too. */
     private LogObject.Encoded encode(LogObject object) {
         int newest = env.level().newest();
-        return env.level().current() >= Envelope.FLAT_LOG_LEVEL
-                ? object.encodeFlat(newest)
-                : new LogObject.Encoded(object, object.encode(newest));
+        if (env.level().current() < Envelope.FLAT_LOG_LEVEL) {
+            return new LogObject.Encoded(object, object.encode(newest));
+        }
+        boolean linkIsFull = env.store().isLinkFull();
+        counters.add(Counters.Count.LOG_OBJECTS_ON_FULL_LINK, linkIsFull ? 1 : 0);
+        return object.encodeFlat(newest, linkIsFull);
     }
 
     /** A position is never skipped: after an unknown outcome the same bytes go again. Any thread may call this. */

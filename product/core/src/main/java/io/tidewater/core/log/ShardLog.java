@@ -151,7 +151,7 @@ public final class ShardLog {
         this.env = env;
         this.guard = guard;
         this.counters = counters;
-        this.segment = new SegmentWriter(env, state, guard, new Progress());
+        this.segment = new SegmentWriter(env, state, guard, counters, new Progress());
         this.bucket = state.folder().numberAmong(env.store().buckets());
         this.retention = retention;
         // After a hand-over the link's date is by another node's clock.
@@ -590,7 +590,7 @@ public final class ShardLog {
             bucket = state.folder().numberAmong(env.store().buckets());
             LOG.info("the log of shard {} has moved from bucket number {} to {}", state.shard(), from, bucket);
             counters.increment(Counters.Count.LOG_MOVES);
-            segment = new SegmentWriter(env, state, guard, this);
+            segment = new SegmentWriter(env, state, guard, counters, this);
             sending.forEach(ShardLog.this::send);
             afterEachObject.forEach(Runnable::run);
             afterEachMove.forEach(Runnable::run);

@@ -13,6 +13,7 @@ public final class Counters {
         APPENDS_REFUSED("Batches answered with busy, because no room came free"),
         LARGE_BATCHES("Batches stored as packs of their own, beside the log"),
         LOG_OBJECTS("Log objects written"),
+        LOG_OBJECTS_ON_FULL_LINK("Log objects compressed harder, because the link to the store was full"),
         LOG_MOVES("Logs moved to another bucket"),
         SEALS("Seal calls"),
         TRIGGERS("Triggers, repeats included"),

@@ -126,12 +126,17 @@ public record LogObject(
      * {@link Envelope#FLAT_LOG_LEVEL}.
      */
     public Encoded encodeFlat(int level) {
+        return encodeFlat(level, false);
+    }
+
+    /** The same, but for a full link it spends time on compressing the rows. */
+    public Encoded encodeFlat(int level, boolean linkIsFull) {
         var flat = new FlatWriter(records);
         if (!flat.hasEntries()) {
             return new Encoded(this, encode(level));
         }
-        Envelope.WithBody<byte[]> stored =
-                Envelope.FLAT_LOG.writeWithBody(with(flat.others()), level, flat.sizeBytes(), flat::writeTo);
+        Envelope.WithBody<byte[]> stored = Envelope.FLAT_LOG.writeWithBody(
+                with(flat.others()), level, linkIsFull, flat.sizeBytes(), flat::writeTo);
         return new Encoded(with(new FlatRecords(key(), stored.body(), flat.others())), stored.value());
     }
 

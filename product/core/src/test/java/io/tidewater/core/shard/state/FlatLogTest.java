@@ -95,6 +95,20 @@ class FlatLogTest {
     }
 
     @Test
+    void rowsThatRepeatNothingAreCompressedOnlyForAFullLink() {
+        byte[] digits = new byte[200_000];
+        IntStream.range(0, digits.length).forEach(at -> digits[at] = (byte) ('0' + random.nextInt(10)));
+        LogObject object = nextWith(
+                List.of(new LogRecord.Append(CLICKS, "s", 1, 0, 0, 0, null, 1, digits, new SavedDigest(1, 2, 3))));
+        LogObject.Encoded small = object.encodeFlat(Levels.NEWEST, true);
+
+        assertThat(object.encodeFlat(Levels.NEWEST, false).bytes()).hasSizeGreaterThan(digits.length);
+        assertThat(small.bytes()).hasSizeLessThan(digits.length * 6 / 10);
+        assertThat(small.object().encode()).isEqualTo(object.encode());
+        assertThat(LogObject.decode(object.key(), small.bytes()).encode()).isEqualTo(object.encode());
+    }
+
+    @Test
     void anObjectNamesEachStreamOnceAndIsCompressedIfThatPays() {
         List<LogRecord> records = IntStream.range(0, 1000)
                 .<LogRecord>mapToObj(offset -> new LogRecord.Append(
