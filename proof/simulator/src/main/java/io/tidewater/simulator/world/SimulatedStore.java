@@ -468,7 +468,7 @@ public final class SimulatedStore {
 
         @Override
         public boolean isLinkFull() {
-            return host.link().out().isFull();
+            return host.storeLink().out().isFull();
         }
 
         @Override
