@@ -128,6 +128,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Object stores
 
 - [A cheaper request, and why files waited](decisions/store/a-cheaper-request.md) What does a checkpoint's storing cost, and what sets the time from its file to its receipt?
+- [A narrow store: its files stay, and get no second copies](decisions/store/a-narrow-store.md) Why did one store of twenty, with a fifth of the bandwidth that it used, hold checkpoints for 22 s? Can their files go elsewhere?
 - [The blob service](decisions/store/blob-service.md) How does the stand-in for S3 keep up? (superseded in part)
 - [What a node may send to a slow or silent bucket](decisions/store/bounds-for-each-bucket.md)
 - [Hedging and throttling](decisions/store/hedging-and-throttling.md) How are slow and throttled requests handled? (superseded in part)
@@ -264,6 +265,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The append path with relays and standbys: fewer objects, and one node's highest rate](decisions/speed/appends-on-the-segmented-log.md)
 - [The baseline](decisions/speed/baseline.md) What did the first working version do? (superseded)
 - [What a burst spent its cores on, besides merging](decisions/speed/burst-overheads.md) What did a burst spend besides merging? (superseded in part)
+- [The log is compressed while the link is full](decisions/speed/bytes-on-a-full-link.md) Where do a node's bytes to and from the store go, and which can be cut without costing CPU where the link has room?
 - [A burst on a cold JVM](decisions/speed/cold-jvm.md) What does uncompiled code cost? (superseded in part)
 - [A checkpoint's code is optimized during the warm-up, and not in the first burst](decisions/speed/compilers-in-a-burst.md)
 - [A node's code is optimized before its first burst: less inlining, and a better training run](decisions/speed/compiling-a-node.md)
