@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Hardware;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +23,16 @@ class FullLinkTest {
 
     @Test
     void onlyAFullLinkHasTheLogCompressedAndTheNextOwnerReplaysIt() {
+        story.cluster.setHardware(new Hardware(4, 1, Long.MAX_VALUE, 100), 1000);
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().forEach(Machine::start);
+        story.pass(10);
         List<Client.Writer> writers =
                 IntStream.range(0, WRITERS).mapToObj(i -> story.open("job-" + i)).toList();
         appendInTurn(writers);
         assertThat(story.count(Count.LOG_OBJECTS_ON_FULL_LINK)).isZero();
 
-        story.owner().host().storeLink().narrowTo(20_000);
+        story.owner().host().storeLink().narrowTo(5_000);
         appendInTurn(writers);
         assertThat(story.count(Count.LOG_OBJECTS_ON_FULL_LINK)).isPositive();
 
