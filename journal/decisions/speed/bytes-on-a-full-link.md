@@ -50,6 +50,8 @@ Level 1 would cost a fully loaded node about 0.15 cores, an eighth of its steady
 
 How long the store takes to answer is no signal: busy cores and a slow store lengthen it too, and compressing would then only hurt.
 
+The simulator had judged a full link by the wire to clients and peers. A test for this change showed that, and it now looks at the wire to the store.
+
 ## Measured
 
 The same three nodes, with all traffic of jobs, nodes and store through one kernel queue (`tc tbf`, in a network namespace). The limit of 560 Mbit/s is about what the old build needs between bursts. Single runs, on four cores that were shared with the load.
@@ -63,6 +65,7 @@ The same three nodes, with all traffic of jobs, nodes and store through one kern
 
 With no limit, none of the 2,350 objects of the node that I looked at was compressed, though the cores were crowded. With the limit, all were from a few seconds after it began.
 The new build also had [the rule on second copies](../store/a-narrow-store.md), but copies of files were under 20 MB in both. Counting all hosts together was not measured alone, since this cluster had two.
+The 0.1 of a core between the two runs with no limit is unexplained. The new build compressed nothing there, and tests shared the cores unevenly. These runs had packets of 9,000 bytes.
 
 ## What is left
 

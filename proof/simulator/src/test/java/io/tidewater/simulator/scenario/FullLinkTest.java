@@ -27,8 +27,9 @@ class FullLinkTest {
         story.cluster.machines().forEach(Machine::kill);
         story.cluster.machines().forEach(Machine::start);
         story.pass(10);
-        List<Client.Writer> writers =
-                IntStream.range(0, WRITERS).mapToObj(i -> story.open("job-" + i)).toList();
+        List<Client.Writer> writers = IntStream.range(0, WRITERS)
+                .mapToObj(i -> story.open("job-" + i))
+                .toList();
         appendInTurn(writers);
         assertThat(story.count(Count.LOG_OBJECTS_ON_FULL_LINK)).isZero();
 
