@@ -28,6 +28,7 @@ Three nodes had never shown that, and a first guess, that shards came too slowly
 | **Ask the placement about this node alone** | Kept. The node must be fit for shards, have none on its way, and lack no more than the placer's band. Half of the nodes, not counting it, must be fit and able to carry the load |
 
 The last condition keeps three nodes as they were: while one of the other two is unfit, the next may not stop. By the log above, the node would have been ready about 20 s sooner.
+In a small roll of three real nodes, the first was still ready only after its fourth shard, by under 3 s.
 
 ### Each heartbeat is read once
 
@@ -96,7 +97,7 @@ So the aims of 1.5 and 1.2 s are still missed. The trace's other untimed change,
 ## The known stalls
 
 A simulated node can now read its logs while it joins, as real ones do. That alone took the append p99 after a restart of all nodes from 5.06 to 4.86 s on the first seed, against a limit of 5.
-Five more seeds gave 5.19, 5.24, 6.23, 4.82 and 4.93 s. So it is still a known issue, and its test now runs up to twelve seeds, where it would have passed or failed by luck. Only that test and the new one start nodes so. With every simulated node doing it, 560 of the 561 scenario and session tests that I ran passed. The other counts reads of a snapshot by any node, and a restarted node now makes one.
+Five more seeds gave 5.19, 5.24, 6.23, 4.82 and 4.93 s. So it is still a known issue, and its test now runs up to twelve seeds, where it would have passed or failed by luck. Only that test and the new one start nodes so. With every simulated node doing it, 560 of the 561 scenario and session tests that I ran passed. The other counts reads of a snapshot by any node, and a restarted node then makes one. A hundred fresh seeds passed that way too.
 
 A flood into most tables gave 5.01 s against 2, and the crawl of all nodes still serves 63% against 60%. I found no small change for them, or for the restart of a third, and built none.
 [The earlier leads](when-all-are-behind.md#what-is-left) stand.
