@@ -329,6 +329,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [The long runs on 0.4](decisions/testing/long-runs-of-0.4.md)
+- [The long runs on 0.5](decisions/testing/long-runs-of-0.5.md) What did the mutations, the old bugs' scripts and new seeds show before the last fixes, and can their verdicts be trusted?
 - [The scripts that showed earlier faults, run again on 0.3.0](decisions/testing/old-reproductions-run-again.md)
 - [Leads that are still open](decisions/testing/open-leads.md)
 - [Promises that disagreed, or had been dropped](decisions/testing/promises-that-disagreed-or-were-dropped.md)
