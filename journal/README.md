@@ -114,6 +114,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Thirty nodes, after the cheaper paths](decisions/control/thirty-nodes-after-the-cheaper-paths.md)
 - [Thirty nodes, beside a control](decisions/control/thirty-nodes-beside-a-control.md)
 - [Thirty nodes with default settings](decisions/control/thirty-nodes-by-default.md) Why did thirty nodes with default settings fall behind?
+- [Thirty nodes, on the release's code](decisions/control/thirty-nodes-on-the-release.md)
 - [Thirty nodes that keep up, and their tail](decisions/control/thirty-nodes-under-load.md) (of an unreleased commit)
 - [Two questions that only separate machines can answer](decisions/control/two-questions-for-separate-machines.md)
 - [What a fault adds to a wait](decisions/control/what-a-fault-adds.md) (of an unreleased commit)
