@@ -50,7 +50,16 @@ A lone segment no longer counts. That costs one more system call, and only for a
 
 A local node uploads too slowly to meet the fault often.
 
-It was not timed at full size. By arithmetic, the 23% of passes that compressed cost about 30 ms of the p99, less what their larger files now cost to send.
+At full size, one build ran with and without the fix, alternately, on a quiet machine.
+
+| `dense --deployed` | before | after |
+| --- | --- | --- |
+| passes that left pages raw | 92%; 76%; 78% | 99% each time |
+| checkpoint p99, ms | 1,372; 1,300; 1,231 | 1,177; 1,172; 1,247 |
+| checkpoint p50 | 1,019; 968; 889 | 829; 890; 1,001 |
+| CPU for a checkpoint, ms | 5.4; 5.5; 4.8 | 4.6; 4.9; 5.5 |
+
+The false signal is gone, but **the size of the gain is not known.** The mean p99 fell by 100 ms, where arithmetic gives about 30. One pair of three went the other way, and earlier runs without the fix took 1,164 to 1,226.
 
 **Only links with packets of over 32 KiB had the fault.** That is the bench, and a store on the same machine. A cloud's packets have 9 kB at most, so its users gain nothing, and the bench now shows what they already had.
 
