@@ -67,6 +67,9 @@ With no limit, none of the 2,350 objects of the node that I looked at was compre
 The new build also had [the rule on second copies](../store/a-narrow-store.md), but copies of files were under 20 MB in both. Counting all hosts together was not measured alone, since this cluster had two.
 The 0.1 of a core between the two runs with no limit is unexplained. The new build compressed nothing there, and tests shared the cores unevenly. These runs had packets of 9,000 bytes.
 
+With large packets, a delayed acknowledgement had looked like a backlog, which was mended meanwhile. So I ran the final code twice more, beside busy compilers and tests. With no limit and packets of 64 kB, none of 7,042 log objects was compressed.
+With the limit and packets of 60 kB, 5,538 of 6,789 were, the late bursts had p99s of 1.4 s, and the nodes used 1.71 cores.
+
 ## What is left
 
 - **None of this has run on thirty machines.** There it should take 27 MB/s off about 175. `tidewater_log_objects_on_full_link_total` shows whether the signal fires.

@@ -34,7 +34,7 @@ I counted each attempt's bytes by kind, in a scratch build. Three nodes and four
 | rule | MB of data files; of their copies |
 | --- | --- |
 | before | 9.6; 12.1, and 12.4; 4.6 |
-| One request of a bucket at a time may have copies, and one more for each answer on time (COMMIT1) | 9.2; 7.9, and 19.6; 12.7 |
+| One request of a bucket at a time may have copies, and one more for each answer on time (d232ec8e3) | 9.2; 7.9, and 19.6; 12.7 |
 
 That rule failed twice. A large file holds the one place for long, and is sent three times. It also kept a log from copying several stalled writes in a row, which a test requires.
 
