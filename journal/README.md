@@ -351,6 +351,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The last known losses: each guess became a proof, the user's word, or a refusal](decisions/testing/the-last-known-losses.md)
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
+- [Trying a database's copy: its stops held, and the operator's word reached too far](decisions/testing/trying-a-copy-of-a-database.md)
 - [Trying column changes, filters on fields and allow-null](decisions/testing/trying-columns.md)
 - [Trying followers, other clouds and usage: every restore was exact, and one erasure left rows in the backup](decisions/testing/trying-followers-clouds-and-usage.md)
 - [Fresh seeds and the older mutations, on the histories of 0.5](decisions/testing/trying-fresh-seeds.md)

@@ -23,11 +23,12 @@ from tidewater import TidewaterError
 from conftest import running
 from harness import ROOT, SERVERS, DevCluster, answers, wait_until
 from kafka_cluster import Kafka, ask_worker
+from known import known, the_fault
 from postgres import Postgres
 from test_kafka import await_failure
 
 MANUAL = (ROOT / "docs/databases.md").read_text()
-[PUBLICATION, WHOLE_ROWS] = re.findall(r"```sql\n(.*?)```", MANUAL, re.DOTALL)
+[PUBLICATION, WHOLE_ROWS, SNAPSHOT] = re.findall(r"```sql\n(.*?)```", MANUAL, re.DOTALL)
 LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 400) n)"
 
 # Each column of `orders`, with a value and what a reader of the copy must find for it.
@@ -146,7 +147,7 @@ def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> N
         create table low partition of parts for values from (0) to (10);
         create table high partition of parts default;
         insert into parts values (1, 1), (2, 2), (3, 3)""")
-    copy.submit("postgres", {"topic.creation.default.partitions": 3})
+    copy.submit("postgres", {"topic.creation.default.partitions": 3, "table.exclude.list": "public.low,public.high"})
     checked: dict[str, object] = {"tidewater.accept.keys.of": "pg.public.items,pg.public.parts"}
     copy.submit("shop", checked)
 
@@ -160,6 +161,7 @@ def test_the_copy_equals_the_database_through_changes_and_kills(copy: Copy) -> N
     check("old")
     copy.postgres.run("update parts set id = 11.5, n = 5 where id = 1; delete from parts where id = 2")
     copy.await_equal("parts", "n, twice")
+    assert not re.search("shop.(low|high|signals)", copy.dev.run("table", "list").stdout.decode())
     # One row came by the snapshot, and one from the database's log.
     typed = copy.dev.read_through_catalog("shop.orders").sort_by("id").slice(0, 2).select(names).to_pylist()
     assert typed == [{name: found for name, (_, found) in zip(names, TYPES.values(), strict=True)}] * 2
@@ -216,7 +218,7 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
         "renamed": ("alter table renamed rename n to m; insert into renamed values (2, 2)", "rename-column"),
         "keyless": ("alter table keyless drop constraint keyless_pkey; insert into keyless values (2, 2)", "no key"),
     }
-    script = ["create table signals (id text primary key, type text, data text)"]
+    script = []
     for table in stops:
         script += [f"create table {table} (id int primary key, n int)", f"insert into {table} values (1, 1)"]
     for number, (kind, value) in enumerate(large.items()):
@@ -226,8 +228,7 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
         stops[table] = (f"update {table} set n = 2", "REPLICA IDENTITY FULL")
     copy.postgres.run(";\n".join(script))
     # With the recipe's mode, Debezium would stop before the sink could.
-    lenient = {"event.converting.failure.handling.mode": "warn"}
-    copy.submit("postgres", {"signal.data.collection": "public.signals", **lenient})
+    copy.submit("postgres", {"event.converting.failure.handling.mode": "warn"})
     # No word lifts these stops.
     words: dict[str, object] = {"tidewater.accept.keys.of": "*", "tidewater.accept.column.changes": "*"}
     for table in stops:
@@ -241,8 +242,7 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
         assert copy.client.scan(f"shop.{table}", columns=["id", "n"]).to_arrow().to_pylist() == [{"id": 1, "n": 1}]
 
     def snapshot(table: str) -> None:
-        data = json.dumps({"data-collections": [f"public.{table}"], "type": "incremental"})
-        copy.postgres.run(f"insert into signals values ('{table}', 'execute-snapshot', '{data}')")
+        copy.postgres.run(SNAPSHOT.replace("orders", table))
 
     copy.dev.run("table", "add-column", "shop.filled", "m", "long")
     copy.restart("filled")
@@ -275,15 +275,15 @@ def test_what_would_make_a_copy_differ_stops_it_until_the_manuals_remedy(copy: C
 
 
 def test_events_that_leave_a_doubt_stop_the_copy_before_it_differs(copy: Copy) -> None:
-    identity, columns = "REPLICA IDENTITY FULL", "columns have changed"
+    identity, shared, columns = "REPLICA IDENTITY FULL", "key is DEFERRABLE", "columns have changed"
     take = "set constraints all deferred; insert into T values (1, 12)"
     swap = "alter table T rename n to x; alter table T rename m to n; alter table T rename x to m"
     stops = {
         "index_delete": ("delete from T where id = 1", identity),
         "index_key": ("update T set id = 2 where id = 1", identity),
         "index_code": ("update T set code = 12 where id = 1", identity),
-        "deferred": ("update T set id = id + 1", "DEFERRABLE"),
-        "deferred_insert": (f"begin; {take}; delete from T where code = 11; commit", "DEFERRABLE"),
+        "deferred": ("update T set id = id + 1", shared),
+        "deferred_insert": (f"begin; {take}; delete from T where code = 11; commit", shared),
         "filled": ("alter table T add tags text[] default '{a}'; insert into T values (2, 12)", columns),
         "padded": ("alter table T alter word type char(5); insert into T values (2, 12)", columns),
         "doubled": ("alter table T alter n type bigint using 2 * n; insert into T values (2, 12)", columns),
@@ -316,10 +316,47 @@ def test_events_that_leave_a_doubt_stop_the_copy_before_it_differs(copy: Copy) -
         assert codes == {"deferred": [10], "deferred_insert": [10, 12]}.get(table, [10, 11]), table
 
     status = str(ask_worker(copy.worker, "GET", "/connectors/filled/status"))
-    [code, setting] = re.findall(r"add (\w+-\w+) to (\S+)", status)[0]
+    [code, setting] = re.findall(r"add (\S+-\w+) to (\S+)", status)[0]
     copy.follow("filled", {setting: code})
     copy.postgres.run("update filled set id = id")
     copy.await_equal("filled", "id, code, tags")
 
+    copy.follow("filled", {setting: "*"})
+    copy.postgres.run("alter table filled drop tags; insert into filled values (3, 13)")
+    copy.postgres.run("alter table filled add tags text[]; insert into filled values (4, 14)")
+    await_failure(copy.worker, "filled", "added it again")
+
     copy.postgres.run("create table prices (id int primary key, price numeric); insert into prices values (1, 'NaN')")
     await_failure(copy.worker, "postgres", "public.prices.price")
+
+
+@known("PostgreSQL sends no changes for some tables that Debezium's snapshot reads, and none for a table's new name")
+def test_copies_of_tables_that_the_manual_rules_out_are_right(copy: Copy) -> None:
+    columns = "(id int primary key, n int)"
+    tables = ("low", "unlogged", "parent", "replaced")
+    copy.postgres.run(f"""
+        create table orders {columns} partition by range (id);
+        create table low partition of orders default;
+        create unlogged table unlogged {columns};
+        create table parent {columns};
+        create table child {columns} inherits (parent);
+        create table replaced {columns};
+        create table draft {columns}""")
+    for table in ("low", "unlogged", "child", "replaced", "draft"):
+        copy.postgres.run(f"insert into {table} values (1, 1)")
+    copy.submit("postgres", {})
+    copy.submit("shop", {"tidewater.accept.keys.of": "*"})
+    for table in tables:
+        copy.await_equal(table, "id, n")
+
+    copy.postgres.run(";".join(f"update {table} set n = 2" for table in ("low", "unlogged", "parent", "draft")))
+    # Debezium looks a key up by the table's name, so it must be past that update.
+    copy.await_equal("draft", "id, n")
+    copy.postgres.run("alter table replaced rename to former; alter table draft rename to replaced")
+    copy.postgres.run("insert into replaced values (2, 2)")
+    copy.await_equal("replaced", "id")
+    copy.await_equal("orders", "id, n")
+
+    wrong = [table for table in tables if copy.client.scan(f"shop.{table}", where="n = 1").count()]
+    with the_fault():
+        assert not wrong, wrong

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.client.stream.FormerNames;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -154,7 +156,7 @@ final class Debezium {
     }
 
     /** Throws unless the event may follow those that the note tells of, and gives the note that its cursor must keep. */
-    Note admit(Row row, Note note) {
+    Note admit(Row row, Note note, FormerNames names) {
         refuseTruncation(row);
         SinkRecord record = row.record();
         byte[] key = (byte[]) Originals.of(record).map(ConsumerRecord::key).orElse(null);
@@ -193,14 +195,24 @@ final class Debezium {
         }
         // An ALTER locks its table, so an event from before it is one that Debezium sends again.
         boolean isReplay = !"r".equals(op) && lsn > 0 && lsn < note.columnsSince();
-        String columns = op == null || isReplay ? note.columns() : admitColumns(row, note.columns());
+        String columns = op == null || isReplay ? note.columns() : admitColumns(row, note, names);
         return new Note(
                 keys.of(record.keySchema()),
                 !snapshot.isEmpty() && !snapshot.startsWith("last"),
                 columns,
                 !snapshot.isEmpty() ? 0 : columns.equals(note.columns()) ? note.columnsSince() : lsn,
                 "c".equals(op) ? note.inserts().with(transaction, lsn, keyHash) : note.inserts(),
-                "d".equals(op));
+                "d".equals(op),
+                note.had());
+    }
+
+    /** For the first row with new columns, once the table has gained them. */
+    static Note withColumnsOf(Row row, Note note, FormerNames names) {
+        BigInteger ids = BigInteger.ZERO;
+        for (var field : Objects.requireNonNull(row.schema()).fields()) {
+            ids = names.lastId(names.top(), field.name()).map(ids::setBit).orElse(ids);
+        }
+        return note.with(note.had().with(ids));
     }
 
     /** @param op is null for a tombstone, which follows its delete unless compaction has removed that */
@@ -214,7 +226,7 @@ final class Debezium {
                     record,
                     "the event does not show its whole old row, so it may name another key than that row had. If the"
                             + " source table's replica identity is an index, run ALTER TABLE ... REPLICA IDENTITY FULL. "
-                            + COPY_AGAIN + ". If it is FULL or DEFAULT, " + acceptKeys(record));
+                            + COPY_AGAIN + acceptKeys(record));
         }
     }
 
@@ -222,24 +234,43 @@ final class Debezium {
         return stop(
                 record,
                 "its transaction deletes a key that it may have inserted, which two rows may then have shared. If the"
-                        + " source table's key is DEFERRABLE, make it NOT DEFERRABLE. " + COPY_AGAIN + ". Otherwise, "
+                        + " source table's key is DEFERRABLE, replace it with one that is not. " + COPY_AGAIN
                         + acceptKeys(record));
     }
 
+    /** The one word lifts both stops, so each names all that it vouches for. */
     private static String acceptKeys(SinkRecord record) {
-        return "add " + record.originalTopic() + " to " + SinkSettings.ACCEPT_KEYS + " instead";
+        return ". If the table's replica identity has always been FULL or DEFAULT, and its key never DEFERRABLE, you may"
+                + " instead add " + record.originalTopic() + " to " + SinkSettings.ACCEPT_KEYS;
     }
 
     /** Any change of columns may have changed stored rows, as by a default or a USING clause, and those get no events. */
-    private String admitColumns(Row row, String last) {
+    private String admitColumns(Row row, Note note, FormerNames names) {
+        String last = note.columns();
         String columns = rows.of(Objects.requireNonNull(row.schema()));
         String before = !last.isEmpty() ? last : partitions > 1 ? firstColumns.apply(columns) : columns;
-        if (!before.equals(columns) && !settings.acceptsColumnChange(before + "-" + columns)) {
+        if (before.equals(columns)) {
+            return columns;
+        }
+        for (var field : row.schema().fields()) {
+            if (names.lastId(names.top(), field.name())
+                    .filter(note.had()::hasDropped)
+                    .isPresent()) {
+                throw stop(
+                        row.record(),
+                        "the source table has dropped its column " + Lexer.show(field.name())
+                                + " and added it again, so"
+                                + " the copy would keep old values there, or leave out new ones. " + COPY_AGAIN);
+            }
+        }
+        String code = row.record().originalTopic() + ":" + before + "-" + columns;
+        if (!settings.acceptsColumnChange(code)) {
             throw stop(
                     row.record(),
                     "the source table's columns have changed. If that changed its rows, as a default or a new type can,"
-                            + " Debezium has sent no events for them. " + COPY_AGAIN + ". If it changed no row, or you"
-                            + " will have them sent again, add " + before + "-" + columns + " to "
+                            + " Debezium has sent no events for them. " + COPY_AGAIN
+                            + ". If it changed no row, as with a"
+                            + " plain ADD COLUMN, or you will have them sent again, add " + code + " to "
                             + SinkSettings.ACCEPT_COLUMN_CHANGES + " instead");
         }
         return columns;

@@ -55,6 +55,10 @@ final class Fitting {
         hasBytes = names.schema().allFields().anyMatch(field -> field.type().kind() == Type.Kind.BINARY);
     }
 
+    FormerNames names() {
+        return names;
+    }
+
     /** Throws if records that this has read would now go to other columns. */
     void confirmNames(Fitting newest) {
         names.movedIn(newest.names).ifPresent(name -> {

@@ -69,7 +69,7 @@ final class TableFeed {
             if (taken.hasLaterLeaderThan(after)) {
                 throw Stops.earlierLeader(row.record(), writer.table().name());
             }
-            Note next = events == null ? Note.NONE : events.admit(row, note);
+            Note next = events == null ? Note.NONE : events.admit(row, note, fitting.names());
             Optional<BadRowException> misfit = tryToAdd(row);
             // A look at the table that changes nothing is the last, since all these rows were written before it.
             while (misfit.isPresent() && !refitted) {
@@ -91,7 +91,7 @@ final class TableFeed {
             }
             misfit.ifPresent(why -> deadLetters.report(row.record(), why));
             taken = after;
-            note = next;
+            note = next.columns().equals(note.columns()) ? next : Debezium.withColumnsOf(row, next, fitting.names());
             if (builderBytes >= BATCH_BYTES) {
                 cut(builder.build());
             }

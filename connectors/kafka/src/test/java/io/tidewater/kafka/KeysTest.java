@@ -21,6 +21,8 @@ class KeysTest extends SinkScenarios {
     private static final String DEBEZIUM = "tidewater.envelope=debezium";
     private static final String UPSERT = "tidewater.envelope=upsert";
     private static final String ANY_COLUMNS = "tidewater.accept.column.changes=*";
+    private static final String WORD_ON_KEYS =
+            "always been FULL or DEFAULT, and its key never DEFERRABLE, you may instead add clicks to";
     private static final String NAME = "{'field': 'name', 'type': 'string', 'optional': true}";
 
     private String keyField = "{'field': 'id', 'type': 'int32'}";
@@ -131,7 +133,7 @@ class KeysTest extends SinkScenarios {
         event("c", 4, "'name': 'b', 'code': 11");
         write(key, event);
         setOffset(0);
-        assertStopsUnder("tidewater.accept.keys.of=other", "REPLICA IDENTITY FULL", "add clicks to");
+        assertStopsUnder("tidewater.accept.keys.of=other", "whole old row", "REPLICA IDENTITY FULL", WORD_ON_KEYS);
         assertThat(rows()).containsExactly("0 a", "4 b");
 
         worker(DEBEZIUM, "tidewater.accept.keys.of=other,clicks").catchUp();
@@ -164,7 +166,7 @@ class KeysTest extends SinkScenarios {
         event("d", 2, "");
         worker(DEBEZIUM).catchUp().kill();
         event("d", 3, "");
-        assertStops("DEFERRABLE");
+        assertStops("may have inserted", WORD_ON_KEYS);
         assertThat(rows()).containsExactly("1 d", "3 c");
     }
 
@@ -175,7 +177,7 @@ class KeysTest extends SinkScenarios {
             event("c", id, "'name': 'a'");
         }
         event("d", Inserts.MOST + 1, "");
-        assertStops("DEFERRABLE");
+        assertStops("may have inserted");
         assertThat(rows()).hasSize(Inserts.MOST + 2);
     }
 
@@ -205,6 +207,40 @@ class KeysTest extends SinkScenarios {
         event("c", 3, "'name': 'c'");
         assertThat(assertStopsAtNewColumns(word)).isNotEqualTo(word);
         assertThat(rows()).containsExactly("1 a", "2 b");
+    }
+
+    @Test
+    void aWordOnAnotherTopicsChangeDoesNotCoverTheSameChangeHere() {
+        event("c", 1, "'name': 'a'");
+        otherFields += ", " + NAME.replace("name", "note");
+        event("c", 2, "'name': 'b'");
+        assertStopsAtNewColumns(assertStopsAtNewColumns(DEBEZIUM).replace("clicks", "views"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"never", "first", "later"})
+    void aColumnThatTheSourceDropsAndAddsAgainStopsTheTaskWhenTheCopyDropsIt(String when) {
+        String note = NAME.replace("name", "note");
+        otherFields = NAME + ", " + note;
+        event("c", 1, "'name': 'a', 'note': 'old'");
+        worker(DEBEZIUM).catchUp().kill();
+        if (when.equals("first")) {
+            client.dropColumn(table, "note");
+        }
+        // A column that only the copy has lost stops nothing.
+        otherFields = note + ", " + NAME;
+        event("c", 2, "'name': 'b'");
+        otherFields = NAME;
+        event("c", 3, "'name': 'c'");
+        worker(DEBEZIUM, ANY_COLUMNS).catchUp().kill();
+        if (when.equals("later")) {
+            client.dropColumn(table, "note");
+        }
+
+        otherFields += ", " + note;
+        event("c", 4, "'name': 'd', 'note': 'new'");
+        assertStopsUnder(ANY_COLUMNS, "\"note\"", "Copy the table again");
+        assertThat(rows()).containsExactly("1 a", "2 b", "3 c");
     }
 
     @Test

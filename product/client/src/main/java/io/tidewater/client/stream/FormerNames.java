@@ -111,6 +111,11 @@ public final class FormerNames {
         return Optional.ofNullable(fields.get(idOf(parent.id(), name)));
     }
 
+    /** The id of the column that had this name last, even if it was dropped. */
+    public Optional<Integer> lastId(Field parent, String name) {
+        return Optional.ofNullable(idOf(parent.id(), name));
+    }
+
     public boolean wasDropped(Field parent, String name) {
         Integer id = idOf(parent.id(), name);
         return id != null && !fields.containsKey(id);
