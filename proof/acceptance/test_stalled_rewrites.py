@@ -2,8 +2,10 @@
 
 import re
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import follow_with_pyiceberg
@@ -24,7 +26,7 @@ from tidewater import Client
 
 from conftest import running
 from frail import FrailCluster, StoreRequest, behave
-from harness import PATIENCE_S, SPARK_ENV, iceberg_jars
+from harness import PATIENCE_S, SPARK_ENV, iceberg_jars, wait_until
 from known import known, the_fault
 
 
@@ -64,11 +66,15 @@ def change_and_stall(cluster: FrailCluster, tw: Client, table: str, change: Call
     change()
 
 
-def status_beside_refused_rewrite(cluster: FrailCluster, table: str, *subject: str) -> str:
+def status_beside_refused_rewrite(cluster: FrailCluster, table: str, began: float, *subject: str) -> str:
     """After 30 s of refusals, which a slow machine takes, the verdict is rightly unhealthy. Nothing else may make it so."""
     command = cluster.spawn("status", *subject, stdout=subprocess.PIPE, text=True)
     text, _ = command.communicate(timeout=PATIENCE_S)
-    assert command.returncode == (1 if f"maintaining {table} has made no progress" in text else 0), text
+    if command.returncode != 0:
+        assert command.returncode == 1 and time.monotonic() - began > 30, text
+        stall, *others = re.findall(r"^  (.*)", text.partition("\nNext: ")[0], re.MULTILINE)
+        assert re.match(rf"maintaining {table} has made no progress .*\b403\b", stall), text
+        assert all(f"readers of {table} have waited" in reason for reason in others), text
     return text
 
 
@@ -80,6 +86,7 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
     cluster: FrailCluster, tw: Client, spark: SparkSession
 ) -> None:
     table, counts = "stalled.changed", {"status != 'ok'": 0, "x > 0.1": 1}
+    status = partial(status_beside_refused_rewrite, cluster, table, time.monotonic())
     change_and_stall(cluster, tw, table, lambda: tw.add_column(table, "status", "string"))
     tw.widen_column(table, "x", "double")
 
@@ -97,8 +104,7 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
             assert [frame.where(where).count() for frame in frames] == [count] * 3
         assert [type(load.exception()) for load in loads] == [ServiceUnavailableError] * 2
     for subject in ([], [table]):
-        status = status_beside_refused_rewrite(cluster, table, *subject)
-        assert re.search(rf"readers of {table} have waited (under a|\d+) minute", status)
+        assert re.search(rf"readers of {table} have waited (under a|\d+) minute", status(*subject))
     with pytest.raises(ServiceUnavailableError, match="Checkpoint again"):
         read_with_pyiceberg.pinned(receipt)
     with pytest.raises(ValueError, match="checkpoint-again"):
@@ -109,7 +115,9 @@ def test_only_readers_that_would_go_wrong_are_turned_away(
 
     cluster.proxy.mischief = behave
     assert read_with_polars.pinned(readable_checkpoint(tw, table)).filter(pl.col("x") > 0.1).collect().height == 1
-    assert "have waited" not in status_beside_refused_rewrite(cluster, table)
+    assert "have waited" not in status()
+    # A node's report of its stalls is up to a second old.
+    wait_until(lambda: status().startswith("healthy"), "the report of the stall to end")
     assert {where: in_catalog(table, where) for where in counts} == counts
     with pytest.raises(ServiceUnavailableError):
         read_with_pyiceberg.pinned(receipt)
