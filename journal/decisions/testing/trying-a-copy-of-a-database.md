@@ -12,7 +12,7 @@ It changed about 40 small source tables, each with a sink connector of its own, 
 | Updates of keys beside large values, and a row that moved between partitions | Equal under `FULL`. Otherwise the sink or Debezium stopped |
 | Columns added, dropped, renamed and widened, a larger scale, a new default, a new or renamed value of an enum, another primary key, `TRUNCATE`, and a blocking snapshot | Each stopped |
 | A kill of the worker between the stops and the words | The same codes, and the words worked |
-| Copying seven tables again, with changes while the connectors were stopped | Equal |
+| Copying seven tables again, two of them with changes while the connectors were stopped | Equal |
 
 Not tried: topics of several partitions beyond what the suite has, a kill during a snapshot, a restore of a copy, and Debezium's other connectors.
 
