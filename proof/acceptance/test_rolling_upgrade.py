@@ -52,6 +52,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
     frail.start_nodes(QUICKER)
     with steady_load(frail, release(LAST) if old_clients else ROOT) as load:
         replace(0, LAUNCHER)
+        assert frail.call({"op": "status"})["level"] == 4
         commit_a_part()
         crash(1, old)
         crash(0, LAUNCHER)
@@ -65,6 +66,7 @@ def test_a_loaded_cluster_rolls_to_the_next_level(frail: FrailCluster, old_clien
         frail.start_node(0, QUICKER)
         replace(1, LAUNCHER)
         wait_until(lambda: "the cluster is now at level 5" in frail.log(), "the next level")
+        frail.await_status("The cluster is at level 5")
         wait_until(lambda: 5 in versions, "a log object of the next level")
         commit_a_part()
         load.await_progress()

@@ -1507,6 +1507,7 @@ components:
         settled: {type: boolean}
         placer: {type: string, description: The node that decides where shards go. Absent while one is being chosen.}
         aside: {type: array, items: {type: string}, description: Nodes that get no shards because they were slow.}
+        level: {type: integer, description: The newest stored format that nodes may write. A node of 0.4 leaves it out.}
     ErrorCode:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
              no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,

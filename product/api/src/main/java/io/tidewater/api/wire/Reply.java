@@ -410,6 +410,7 @@ public sealed interface Reply {
      * @param settled every shard is served, and none is about to move
      * @param placer the address of the node that decides where shards go. It is absent while one is being chosen
      * @param aside addresses of nodes that get no shards, since they were much slower than the others
+     * @param level the newest stored format that the cluster's nodes may write. A node of 0.4 leaves it out
      */
     @JsonTypeName("status")
     record Status(
@@ -418,7 +419,8 @@ public sealed interface Reply {
             List<Route> routes,
             boolean settled,
             @Nullable String placer,
-            List<String> aside)
+            List<String> aside,
+            @Nullable Integer level)
             implements Reply {}
 
     /** One shard's answer. The next shard starts at {@code end}. */

@@ -43,6 +43,7 @@ public final class StatusCommand extends ClientAction {
             @Nullable String next,
             List<NodeStatus> nodes,
             @Nullable String placer,
+            @Nullable Integer level,
             @Nullable List<Manifest.Tablet> tablets) {}
 
     @Parameters(paramLabel = "TABLE", arity = "0..1", description = "Say why this table waits.")
@@ -114,6 +115,7 @@ public final class StatusCommand extends ClientAction {
                 verdict.next(),
                 look.status() == null ? List.of() : look.status().nodes(),
                 look.status() == null ? null : look.status().placer(),
+                look.status() == null ? null : look.status().level(),
                 table == null ? null : look.tablets());
     }
 
@@ -149,7 +151,8 @@ public final class StatusCommand extends ClientAction {
                     Units.number(node.pool().triggered() + node.pool().background()),
                     roleOf(node.address(), look.status()));
         }
-        return "\n\n" + nodes;
+        Integer level = look.status().level();
+        return "\n\n" + nodes + (level == null ? "" : "\n\nThe cluster is at level " + level + ".");
     }
 
     private static String roleOf(String address, Reply.Status status) {

@@ -116,7 +116,7 @@ class DiagnosisTest {
                 null);
         var route = new Route("7", 0, HashSpace.SIZE, "http://a");
         return new Diagnosis(
-                new Reply.Status(List.of(node), List.of(silent), List.of(route), serving, null, List.of()));
+                new Reply.Status(List.of(node), List.of(silent), List.of(route), serving, null, List.of(), null));
     }
 
     private static Reason tablet(Progress progress) {

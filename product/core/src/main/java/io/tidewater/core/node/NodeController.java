@@ -253,7 +253,8 @@ final class NodeController implements Claims.Listener {
                 view.live().stream()
                         .filter(this::isDrained)
                         .map(NodeStatus::address)
-                        .toList());
+                        .toList(),
+                node.env().level().current());
     }
 
     boolean hadItsShare() {

@@ -67,7 +67,13 @@ final class Visibility {
                         node.zone()))
                 .toList();
         return new Reply.Status(
-                nodes, status.silent(), status.routes(), status.settled(), status.placer(), status.aside());
+                nodes,
+                status.silent(),
+                status.routes(),
+                status.settled(),
+                status.placer(),
+                status.aside(),
+                status.level());
     }
 
     private static Reply.Tables merge(List<Reply.Tables> pages, int limit) {

@@ -41,7 +41,8 @@ public final class Metrics {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Latencies latencies = new Latencies(registry);
     private final String address;
-    private volatile Reply.Status status = new Reply.Status(List.of(), List.of(), List.of(), false, null, List.of());
+    private volatile Reply.Status status =
+            new Reply.Status(List.of(), List.of(), List.of(), false, null, List.of(), null);
 
     public Metrics(String address) {
         this.address = address;

@@ -68,6 +68,6 @@ class HealthTest {
                 null,
                 null);
         return new Reply.Status(
-                List.of(other), List.of(), List.of(ShardId.root(0, 1).routeTo("b")), false, "b", List.of());
+                List.of(other), List.of(), List.of(ShardId.root(0, 1).routeTo("b")), false, "b", List.of(), null);
     }
 }
