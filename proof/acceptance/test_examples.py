@@ -16,6 +16,18 @@ def test_the_tutorial(dev: DevCluster, tmp_path: Path) -> None:
     follow_the_tutorial(dev, tmp_path, {})
 
 
+def test_the_readme_runs_as_written_and_its_job_takes_each_row_once(dev: DevCluster, tmp_path: Path) -> None:
+    readme = (ROOT / "README.md").read_text()
+    [commands] = re.findall(r"```sh\n(\./tidewater table create .*?)```", readme, re.DOTALL)
+    [job] = re.findall(r"```python\n(.*?)```", readme, re.DOTALL)
+
+    assert "/cart" in run("bash", "-ec", commands, cwd=ROOT, env=dev.env)
+    for _ in range(2):
+        run(sys.executable, "-c", job, cwd=tmp_path, env=dev.env | {"PYTHONPATH": str(ROOT / "python/src")})
+
+    assert dev.count("web.urls") == dev.count("web.clicks") == 4
+
+
 def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster, tmp_path: Path) -> None:
     with zipfile.ZipFile(CLIENT_JAR) as archive:
         packages = {tuple(name.split("/")[:3]) for name in archive.namelist() if name.endswith(".class")}
