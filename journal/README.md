@@ -307,6 +307,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Testing
 
+- [A newcomer's hour](decisions/testing/a-newcomers-hour.md) Can somebody who knows only the README and the manual install 0.5 and use it?
 - [One history run has cores of its own (K157, K159)](decisions/testing/a-quiet-history-run.md) How can CI judge waits while every core is busy?
 - [A shorter run of all the tests](decisions/testing/a-shorter-ci.md) Why did CI take 33 minutes, and what shortened it?
 - [A shorter manual](decisions/testing/a-shorter-manual.md) What does the manual leave out, and where did that go?
