@@ -9,7 +9,7 @@ from clocks import wrong_clock
 from frail import FrailCluster
 from harness import wait_until
 from repairs import NO_PACKS, TABLE, Writer, create, notes, stop_nodes
-from test_backup import NEW, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
+from test_backup import NEW, TWO, VAULT, connect, held_at, keys, kill_at, node_refusal, on_key, refusal, serve
 
 CLUSTER = "s3://lake/frail"
 
@@ -142,9 +142,27 @@ def test_an_added_bucket_stands_in_for_its_damaged_record_but_never_for_the_firs
 
     assert "Give the added buckets too" in refusal(frail, "restore", "--from", CLUSTER, "--store", NEW, "--yes")
     assert frail.json("restore", "--from", f"{CLUSTER},{added}", "--store", NEW)["rows"] == len(tables)
-    assert frail.json("verify", "--store", NEW)["sound"]
     on_key(frail, "PUT", "added/stripe", b"garbled")
     assert "garbled" in refusal(frail, "restore", "--from", added, "--store", "s3://lake/other", "--yes")
+    serve(frail, NEW)
+    with connect(frail) as client:
+        for table in tables:
+            assert client.scan(table).to_arrow().to_pylist() == [{"note": "row"}]
+
+
+def test_a_garbled_stripe_lets_no_bucket_be_left_out_or_misplaced(frail: FrailCluster) -> None:
+    frail.env["TIDEWATER_STORE"] = TWO
+    start_with_a_row(frail)
+    stop_nodes(frail)
+
+    on_key(frail, "PUT", "frail/stripe", b"garbled")
+
+    assert "began with 2 buckets" in refusal(frail, "restore", "--from", CLUSTER, "--store", NEW, "--yes")
+    swapped = ",".join(reversed(TWO.split(",")))
+    assert "bucket 2 of 2" in refusal(frail, "restore", "--from", swapped, "--store", NEW, "--yes")
+    frail.run("restore", "--from", TWO, "--store", NEW)
+    serve(frail, NEW)
+    assert notes(frail) == ["row"]
 
 
 def test_a_trusting_run_replaces_a_damaged_pack_that_it_must_cut(

@@ -4,6 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -65,7 +66,9 @@ class UndoneCallsTest {
         var table = story.tablet(0).definition();
         var base = story.tablet(0).home().base();
         assertThatThrownBy(() -> base.sequenceOf(table, undone, base.position(table)))
-                .isInstanceOf(TidewaterException.class);
+                .isInstanceOfSatisfying(
+                        TidewaterException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.BAD_POSITION));
     }
 
     @Test
