@@ -365,6 +365,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Trying shared reads and versions on demand](decisions/testing/trying-shared-reads-and-versions-on-demand.md) Do the promises still hold, now that a read proves ownership, merges wait for a version, slabs are used again and tables have keys?
 - [Trying the new refusals, and checking the tests that changed with them](decisions/testing/trying-the-new-refusals.md)
 - [Trying the promises on level 5](decisions/testing/trying-the-promises.md) Do the promises still hold, now that the log is flat, buffers are used again and commits are filled in from templates?
+- [Trying where the features of 0.5 meet: the rows held, and the manual left a way to keep deleted keys](decisions/testing/trying-where-features-meet.md)
 - [Verdicts on the tests that were loosened before 0.4](decisions/testing/verdicts-on-loosened-tests.md)
 
 ## Bugs
