@@ -350,6 +350,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
 - [Each assumption that 0.4 did not have must be one that no system could do without](decisions/testing/the-assumptions-against-the-last-release.md)
 - [The last known losses: each guess became a proof, the user's word, or a refusal](decisions/testing/the-last-known-losses.md)
+- [Three known issues had no test, and all three are real](decisions/testing/the-last-three-expected-failures.md)
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 - [Scenarios of trouble, and the whole job, in the bench](decisions/testing/trouble-scenarios.md)
 - [Trying a database's copy: its stops held, and the operator's word reached too far](decisions/testing/trying-a-copy-of-a-database.md)

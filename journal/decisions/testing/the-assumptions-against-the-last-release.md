@@ -26,7 +26,7 @@ Outside the assumptions, one promise is weaker: a program that lists a table's f
 
 ## Why the ten seconds were not fixed
 
-The fault needs a freeze of over five minutes, a copy of a post in the frozen node's socket, and then ten seconds in which the node's timer runs but its event loop does not read that socket. No test has shown it.
+The fault needs a freeze of over five minutes, a copy of a post in the frozen node's socket, and then ten seconds in which the node's timer runs but its event loop does not read that socket. [A later test](the-last-three-expected-failures.md) shows the doubled row in the simulator.
 
 | option | why not |
 | --- | --- |

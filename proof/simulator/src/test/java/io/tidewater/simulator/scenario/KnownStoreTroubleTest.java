@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.Hardware;
+import io.tidewater.simulator.world.Wire;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -35,6 +41,34 @@ class KnownStoreTroubleTest {
         story.pass(120);
 
         assertSoftly(fault -> fault.assertThat(written).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A table's files go to its own bucket, however narrow that bucket's link is",
+            withExceptions = MultipleFailuresError.class)
+    void aCheckpointDoesNotWaitForANarrowBucketWhileOthersAreWide() {
+        var story = new Story(Story.hasty().packInterval(Duration.ofMinutes(10)), 1);
+        story.cluster.setHardware(new Hardware(4, 1, Long.MAX_VALUE, 100), 1000);
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().forEach(Machine::start);
+        story.pass(10);
+        TableName table = createAwayFromTheLog(story);
+        Client.Writer writer = story.await(story.client.open(table, "job"));
+        Wire.Pair link = story.cluster.store().linkOf(bucketOf(story, table));
+        link.narrowTo(16_000);
+
+        // These rows make 160 kB of files, which is ten seconds of that link.
+        var written = IntStream.range(0, 400).mapToObj(_ -> writer.append(50)).toList();
+        story.pass(1);
+        assertThat(written).as("the log is not held up").allMatch(CompletableFuture::isDone);
+        var checkpoint = story.client.checkpoint(table);
+        story.pass(4);
+        boolean inTime = checkpoint.isDone();
+        link.heal();
+        story.await(checkpoint);
+
+        assertSoftly(fault -> fault.assertThat(inTime).as("done within 4 s").isTrue());
     }
 
     @Test
@@ -87,6 +121,28 @@ class KnownStoreTroubleTest {
 
     @Test
     @ExpectedToFail(
+            value = "An owner looks again for only its last 1,024 abandoned uploads",
+            withExceptions = MultipleFailuresError.class)
+    void anAbandonedUploadThatLandsAfterAThousandMoreIsDeleted() {
+        var story = new Story();
+        story.write(1);
+        var sent = new ArrayList<String>();
+        var late = story.hold(uploading(ToyLake.DATA_SUFFIX)
+                .and(request -> sent.add(request.key()) && request.key().equals(sent.getFirst())));
+        story.checkpoint();
+        failToMerge(story, 60, 120);
+        story.await(story.client.drop(ORDERS));
+        story.pass(5);
+
+        late.lift();
+        story.until(() -> dataFilesIn(story).contains(sent.getFirst()));
+        story.pass(180);
+
+        assertSoftly(fault -> fault.assertThat(dataFilesIn(story)).doesNotContain(sent.getFirst()));
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "Put-if-absent is the only fence, and is probed only at the start",
             withExceptions = MultipleFailuresError.class)
     void aDeposedOwnersLateWriteBreaksNoPromiseOnAStoreThatIgnoresItsCondition() {
@@ -113,6 +169,37 @@ class KnownStoreTroubleTest {
 
         assertSoftly(fault -> fault.assertThat(String.valueOf(broken)).doesNotContain("LostClaimCommitsNothing"));
         assertThat(broken).isNull();
+    }
+
+    private static TableName createAwayFromTheLog(Story story) {
+        int ofLog = story.cluster.store().bucketOf(story.state().folder().log());
+        for (int i = 0; ; i++) {
+            var table = new TableName("shop", "other" + i);
+            story.await(story.client.createTable(table, 1));
+            if (bucketOf(story, table) != ofLog) {
+                return table;
+            }
+        }
+    }
+
+    private static int bucketOf(Story story, TableName table) {
+        var home = story.cluster.auditors().history().tablet(table, 0).home();
+        return story.cluster.store().bucketOf(home.base().metadataKey());
+    }
+
+    /** Each try to merge one of these tables abandons an upload, which makes about ten a minute for each. */
+    private static void failToMerge(Story story, int tables, int seconds) {
+        List<TableName> broken = IntStream.range(0, tables)
+                .mapToObj(i -> new TableName("shop", "broken" + i))
+                .toList();
+        for (TableName table : broken) {
+            story.await(story.client.createTable(table, 1));
+            story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1)));
+            story.cluster.breakEncodingOf(table);
+            story.client.checkpoint(table);
+        }
+        story.pass(seconds);
+        broken.forEach(table -> story.await(story.client.drop(table)));
     }
 
     private static List<String> dataFilesIn(Story story) {
