@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import subprocess
 import urllib.error
 import urllib.request
 from typing import Any
@@ -50,7 +51,17 @@ def create(cluster: FrailCluster, *flags: str, table: str = TABLE) -> list[str]:
 
 
 def shards_of(cluster: FrailCluster, table: str = TABLE) -> list[str]:
-    return [tablet["shard"] for tablet in cluster.json("status", table)["tablets"]]
+    """Waits until the table is healthy, which it is not while one of its shards splits or moves."""
+    status = b""
+
+    def is_healthy() -> bool:
+        nonlocal status
+        with cluster.spawn("status", table, "--json", stdout=subprocess.PIPE) as command:
+            status, _ = command.communicate(timeout=PATIENCE_S)
+        return command.returncode == 0
+
+    wait_until(is_healthy, f"{table} to be healthy")
+    return [tablet["shard"] for tablet in json.loads(status)["tablets"]]
 
 
 def notes(cluster: FrailCluster, table: str = TABLE) -> list[str]:
