@@ -177,7 +177,10 @@ final class Nemesis implements SimulatedStore.Observer {
                         .forEach(other -> cutBothWays(address, other, length));
             case CUT_FROM_STORE -> cutFromStore(address, length);
             case CUT_FROM_BUCKET -> cutFromBucket(dice.chance(0.7) ? List.of(address) : cluster.addresses(), length);
-            case SLOW_BUCKET -> slowBucket(length);
+            case SLOW_BUCKET -> {
+                slowBucket(length);
+                later(length, cluster.store().showFullLinkTo(victim.host()));
+            }
             case STORE_OUTAGE -> everyone().forEach(host -> cutFromStore(host, length));
             case HOLD_ONE_KIND_OF_REQUEST -> hold(victim.host(), length);
             case DELAY_CLAIMS -> delayClaims(victim);

@@ -40,6 +40,7 @@ public final class SimulatedStore {
     private static final byte[] NO_BYTES = {};
 
     private final World world;
+    private final List<Host> seeFullLinks = new ArrayList<>();
     private final int stripes;
     private final Map<Integer, Wire.Pair> links = new HashMap<>();
     private final MemoryBucket bucket = new MemoryBucket();
@@ -184,6 +185,12 @@ public final class SimulatedStore {
     public void addBucket() {
         int number = stripes + added++;
         bucket.put(AddedBucket.keyOf(number), Envelope.CLUSTER.write(new AddedBucket("s3://added-" + number + "/")));
+    }
+
+    /** The host takes its link for full, as it may when its uploads pile up, until the result is run. */
+    public Runnable showFullLinkTo(Host host) {
+        seeFullLinks.add(host);
+        return () -> seeFullLinks.remove(host);
     }
 
     /** False if the host is cut off already. */
@@ -468,7 +475,7 @@ public final class SimulatedStore {
 
         @Override
         public boolean isLinkFull() {
-            return host.storeLink().out().isFull();
+            return seeFullLinks.contains(host) || host.storeLink().out().isFull();
         }
 
         @Override
