@@ -277,6 +277,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Fewer writes to sockets: how long an acknowledgement is held, and paced polling](decisions/speed/fewer-socket-writes.md)
 - [What the finished code measures against each aim](decisions/speed/figures-of-0.3.md)
 - [The figures that release 0.4 published](decisions/speed/figures-of-0.4.md)
+- [The figures of release 0.5](decisions/speed/figures-of-0.5.md) What does the finished code measure, and against what?
 - [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s? (superseded in part)
 - [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
