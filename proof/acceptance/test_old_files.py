@@ -27,7 +27,9 @@ def test_they_read_as_on_a_node(frail: FrailCluster, folder: Path) -> None:
     frail.env["TIDEWATER_HISTORY"] = "36500d"
     versions = [file.relative_to(folder / "objects") for file in folder.rglob("*.metadata.json")]
     pins = [re.sub(r"\.metadata\.json$", "", "~".join(version.parts)) for version in versions]
-    frail.start_nodes()
+    # From format 5 on, a store knows its endpoint, and refuses another unless it is told of the move.
+    moved = [f"--bucket-moved={frail.env['AWS_ENDPOINT_URL']}"] if folder.name >= "format-5" else []
+    frail.start_nodes(*moved)
 
     read: dict[str, str] = {}
     url = frail.env["TIDEWATER_URL"]
