@@ -2,6 +2,7 @@
 
 import argparse
 import importlib.util
+import multiprocessing
 import os
 import shutil
 import signal
@@ -94,6 +95,9 @@ def main() -> int:
                 Workload(client, load, store).run(SETTLE_SECONDS, terms, faults.start)
         finally:
             faults.stop()
+    # A reader's process can wait for ever as it exits, once its store is gone.
+    for child in multiprocessing.active_children():
+        child.kill()
     passed = report(read_record(record))
     if passed and not options.keep:
         shutil.rmtree(folder)
