@@ -88,6 +88,19 @@ class RetryingStoreTest {
     }
 
     @Test
+    void aLostRequestIsSentAgainSoonThoughEarlierAnswersWereSlow() {
+        network.usually(_ -> Fate.answered(4500));
+        time.await(uploads(64));
+        network.usually(_ -> Fate.answered(40));
+        Duration before = time.elapsed();
+
+        network.next(Fate.LOST);
+        time.await(uploads(1));
+
+        assertThat(time.elapsed().minus(before)).isLessThan(Duration.ofSeconds(6));
+    }
+
+    @Test
     void waitingInOurOwnQueueStartsNoHedge() {
         time.await(uploads(5000));
 
