@@ -9,6 +9,7 @@ One machine cannot answer either, because a killed process keeps its page cache 
 1. The flat log, keys, jobs and versions on demand have never met a loss of power, a one-way cut or a replaced machine. Do [the promises](../../../docs/guarantees.md) hold there?
 2. [One old run](../../bugs/testing/k15-a-failure-whose-record-was-lost.md) failed, and its record was lost. The guess is that the check left out requests to a machine that had lost power.
    If so, that commit with its own check fails again when power goes late in a run, and the same record passes once those requests are put back. Does it?
+3. Rounds 1 to 5 ran before the release's last changes, such as compressed logs on a full link, a start that no longer waits for a settled cluster, and the check's new recorder. Do the promises still hold on the final code? Rounds 6 to 8 ask that.
 
 The smallest cluster that answers is four machines for nodes, so that two can be cut from two, one for the store and one for the clients.
 
@@ -49,8 +50,11 @@ Nodes and the blob service had 4 cores each, and the clients 8. Each node's mach
 | 3 | 2640e880a | 230 | all power lost at once, clocks 600 s ahead and behind, a machine destroyed and replaced, 15% packet loss, a paused store, a link of 10 Mbit/s, a one-way cut | 9,056, 29,440 | 3,480 | 59 | both passed |
 | 4 | 1154ce5d0 | 240 | 19 drawn at random, with three clocks left 30 or 600 s behind | 16,182, 32,542 | 4,787 | 136 | quick passed, and its buckets emptied once the clocks were right. **Bad failed `EverythingFinishes`** |
 | 5 | 1154ce5d0 | 240 | the same 19, with two clocks 30 s ahead and one 600 s behind until the faults ended | 12,189, 33,071 | 4,930 | 105 | both passed |
+| 6 | 01f6ecb70 | 240 | 20 drawn at random: 8 cuts, 8 jumps of clocks, 2 pauses, power lost on the store, and on a node with a wipe | 12,198, 34,810 | 5,186 | 85 | both passed |
+| 7 | 01f6ecb70 | 240 | 24 drawn at random: power lost 5 times, 5 cuts, 9 jumps of clocks, 2 pauses, 2 kills and a stop | 7,790, 33,033 | 4,285 | 78 | **Quick failed `EverythingFinishes`,** [by a fault of the product](#round-7-an-expired-receipt-that-says-run-it-again). Bad passed |
+| 8 | 01f6ecb70 | 240 | all power lost at once, a clock 600 s ahead, a machine destroyed and replaced, 15% packet loss, a paused store, a link of 10 Mbit/s | 16,353, 33,936 | 4,974 | 44 | both passed |
 
-**No round lost, doubled or changed a row.** After each of the first three, `verify` found both stores sound, though by then the check had dropped its tables.
+**No round lost, doubled or changed a row.** After rounds 1 to 3 and 6 to 8, `verify` found both stores sound, though by then the check had dropped its tables.
 
 **Round 4's failure was the run's mistake.** One table's retention had not removed its overdue rows 180 s after the load. Two nodes' clocks were still 600 s behind, and [a row must be too old by both clocks](../../../docs/removing-rows.md#retention).
 The check's page says to add a clock's error to `--settle`, and we had not. To test that reading we left the cluster running and counted: 127 such rows in each of five counts, and none 8 s after the clocks were set right.
@@ -59,6 +63,24 @@ Round 5 has the same seed and limits, and sets the clocks right when the other f
 Round 2 was meant to have wrong clocks too. A mistake in the script left them within a second or so, which only its log showed.
 
 No round judged waits, since faults overlapped and three clusters shared four cores at first. None made backups. Only round 4 waited for empty buckets.
+
+An independent model-run test, which wrote none of the code, ran rounds 6 to 8, once each, for 15 core-hours. In round 8 the machine that lost packets took its link for full, and compressed 3,663 log objects.
+That was after the loss of power, so no round is known to have read such an object after one.
+
+## Round 7: an expired receipt that says "run it again"
+
+Two followers of keyed tables never finished. Each was scanning a receipt that had expired, and all four nodes answered `unavailable`: "the scan took so long that its rows have moved to other objects: run it again".
+They did so for over 200 s, long after the last fault, until the check dropped the tables. No check of rows failed, and both receipts were past their `readable_until`.
+
+The record, the nodes' logs and a copy of the store give the cause:
+
+1. A receipt lasts 8 s in that cluster, and for 80 s the check's own process ran up to 20 s late. A node's audit log shows calls answered in 0.2 s that the record times at 16 s. So the followers outlived their receipts, which is allowed.
+2. The node that replaced those versions had a clock 600 s ahead. It filed their metadata files for deletion 600 s late, which is the safe side. The store's trash still listed them, due at 765 to 783 s of the run.
+3. Later owners had right clocks, and so deleted the versions' other files first. This step is inferred, since the tables' folders were gone when we looked.
+4. A scan of a receipt gets `no_such_table` only if the metadata file is gone. For any other missing file, `ScanFailures.explain` plans the *current* table, does not find the file there, and says to run the scan again. That helps a scan of a table, and can never help a scan of a receipt.
+
+So step 4 is a fault of the product: a lasting failure has a code that tells clients to retry. It lasts until the metadata file goes, here as long as the clock was wrong. `Locator.explain` made the same call in 0.4.0.
+The likely fix is for it to answer `no_such_table` when the name is pinned. We did not build that, or repeat the round.
 
 ## The old failure
 
@@ -81,8 +103,21 @@ The other known candidate, a deadlock, showed in one record of 42. Both were men
 - **The recorder now compresses on a thread of its own** (9c421e7f1). It is as strict. A call is still stamped before it is sent and after its reply, the limits are the same, and calls that are open at the end are still recorded. The rounds above had the older recorder.
 - **`test_stalled_rewrites` lets `status` be unhealthy if it names the stalled rewrite** (18da5280c). That is right while the test refuses the rewrite. It is slightly weaker in two ways: the last call, after the store has recovered, gets the same allowance, and a second cause of ill health would pass beside the stall.
 
+## Four later changes to tests, reviewed
+
+These were judged by reading only.
+
+| commit | as strict? |
+| --- | --- |
+| 1442f1085 | Each assertion about shards stands. **Slightly weaker in one way:** `shards_of` used to demand a healthy table at the first asking, also just after a creation or a restart, and now waits for one. It retries any failure of `status` |
+| 3aa4f612f | Yes. It adds a fault and changes no check. If the faults end first, the node goes on taking its link for full |
+| 307c6daa0 | Yes. The tests now match words that tell the two stops apart. Its new expected failure has one assertion for four faults, so it will not notice a fix of only some |
+| 3d6665d0a | Stricter: it closes both gaps named above. After the recovery it asks for the cluster's status, and no longer for the table's |
+
 ## What is left
 
-- Repeat the rounds on the last commit of the release.
+- Fix round 7's fault. Its test should delete an old receipt's data files, keep its metadata file, and scan it.
+- No round ran 20fcae394, which changed when a request to the store times out, or anything later.
+- We do not know why the check's process fell behind in round 7.
 - Backups, restores and an upgrade have not met a loss of power.
 - The store here is the blob service. No real store has been tried with these faults.
