@@ -70,20 +70,20 @@ Its cores were shared, so its waits say nothing either.
 
 ## Again, at the end
 
-**No row was lost, doubled or changed. Three of 20,000 new seeds failed, for two faults, of which one is fixed.** The machine was crowded throughout.
+**No row was lost, doubled or changed. Three of 20,000 new seeds failed, for two faults, which are both known issues.** The machine was crowded throughout.
 
 | run | build | result |
 | --- | --- | --- |
 | 10,000 seeds: 2,500 from each of 81000001 to 84000001 | f47b580b5 | 83002091 failed |
 | 5,000 from 85000001 | 01f6ecb70 | 85000702 failed |
-| 5,000 from 86000001 | 20fcae394, with the fix below | 86003761 failed |
+| 5,000 from 86000001 | 20fcae394, with the fix that was withdrawn | 86003761 failed |
 | 110 mutations | 01f6ecb70 | all noticed |
 | G1 to G32 | 01f6ecb70 | 29 of 29 right |
 | N1 to N199, K1 to K36 | 01f6ecb70 | 173 of 182 right, and the same nine as above |
 | the soak | f47b580b5 | passed: 29 million rows through 20 faults |
 
 In the soak's last three quarters, the node that stayed up held 1,423, 1,421 and 1,425 MB, and a live heap of 161, 170 and 168. The bucket's objects levelled off at 191,000.
-Between f47b580b5 and the fix, nodes changed only in that `status` gives the level.
+Since f47b580b5, nodes have changed only in that `status` gives the level. The release has the product code of 01f6ecb70.
 
 ### A lost upload had no timer
 
@@ -96,9 +96,11 @@ A request armed only its hedge, and the hedge armed the timeout. The hedge's del
 | --- | --- |
 | Learn nothing from answers that took over 30 s | A shorter freeze would still put the timeout off |
 | Cap the learnt delay | A second limit, which must be kept in step with the timeout |
-| **Arm whichever comes first** | Chosen. The timeout no longer depends on what was learnt |
+| Arm whichever comes first | Built in 20fcae394, and withdrawn |
 
-After 64 answers of 4.5 s, a lost upload took 18 s, and now takes under 6. The seed passes. My first two guesses were wrong: the new rule for narrow links, and the estimate of the link's speed.
+After 64 answers of 4.5 s, a lost upload took 18 s, and with that change under 6. The seed passed, as did the store's tests and the simulator's trouble tests.
+But in `BucketDownTest` one node then gave way over a bucket that answers everyone by chance, where none may. There was no time to learn whether the earlier timeouts or mere chance did that, and a fault test is not to be changed to fit. So the fault stays.
+My first two guesses were wrong: the new rule for narrow links, and the estimate of the link's speed.
 
 ### A dropped output is reported as corrupt
 

@@ -6,7 +6,6 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -302,10 +301,8 @@ final class Request<T> {
         Attempt(long sentNanos, Lane lane) {
             this.lane = lane;
             this.sentNanos = sentNanos;
-            // Answers that waited out a freeze can teach a delay of any length, which must not put off the timeout.
-            Duration untilHedge = hedging.delay().multipliedBy(1L << racing.size());
-            this.timer = purpose.hedges() && untilHedge.compareTo(timeout) < 0
-                    ? scheduler.schedule(untilHedge, this::hedge)
+            this.timer = purpose.hedges()
+                    ? scheduler.schedule(hedging.delay().multipliedBy(1L << racing.size()), this::hedge)
                     : scheduler.schedule(timeout, this::timeOut);
         }
 
@@ -327,8 +324,7 @@ final class Request<T> {
                     && lane.hasQueue()
                     && waited.compareTo(hedging.delay().multipliedBy(2)) < 0;
             if (!wanted || left.compareTo(hedging.delay()) < 0) {
-                Duration grace = Collections.min(List.of(hedging.delay(), timeout));
-                timer = scheduler.schedule(left.isPositive() ? left : grace, this::timeOut);
+                timer = scheduler.schedule(left.isPositive() ? left : hedging.delay(), this::timeOut);
             } else if (!premature && !sharesANarrowLink() && hedging.trySpend()) {
                 timer = scheduler.schedule(left, this::timeOut);
                 awaitTurn();
