@@ -118,6 +118,14 @@ A run of every suite found three faults in tests, and a hang.
 | A node refused the copied fixture of format 5 | It knows its first endpoint | The test says that it has moved |
 | The history check on Azure's emulator passed, and never exited | Two reader processes hung as they ended. We think that they waited for the emulator, which was gone | The check kills them first |
 
+### The history check's limit on waits
+
+In the last whole run, of f6fd1872c, `history-run-1` failed: one checkpoint of 2,451 calls took 11.2 s with no fault on, against a limit of 10. Every check of rows passed. The same product had passed it an hour before, but for `status` giving the level. The host withheld 13% of the cores.
+
+The record points at the checker. It seals that table's five tablets one after another, at nodes drawn at random, and then watches each. In those seconds a `moved` reply took 0.40 s at the median, while a whole pass took 0.08 s on the nodes.
+Just before, a refused connection, in which no node has a part, took 0.20 s. So the checker's one Python process is probably still too slow for its own threads, even without its recorder's lock. That is not proved.
+We neither changed the test nor ran it again. Spreading its clients over several processes would keep the limit and remove the doubt.
+
 ## What is left
 
 - No mutation breaks rule K7, or the version that `table locations` makes with no node, which only acceptance tests cover.
